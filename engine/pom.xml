@@ -25,5 +25,11 @@
       <groupId>org.agrona</groupId>
       <artifactId>agrona</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.lucene</groupId>
+      <artifactId>lucene-analysis-icu</artifactId>
+      <!-- Another version can change the terms, and so keyword scores until all nodes run it. -->
+      <version>10.3.1</version>
+    </dependency>
   </dependencies>
 </project>

@@ -42,9 +42,16 @@ public sealed interface RecallRequest extends Request {
         }
     }
 
-    /** Recall of the {@code k} most similar memories. {@code minScore} is negative infinity if not given. */
+    /**
+     * Recall of the {@code k} best memories for a text, a vector or both.
+     *
+     * @param query null if not given
+     * @param vector empty if not given
+     * @param minScore negative infinity if not given
+     */
     record Search(
             byte[] namespace,
+            byte @Nullable [] query,
             float[] vector,
             int k,
             List<byte[]> tags,
@@ -62,6 +69,22 @@ public sealed interface RecallRequest extends Request {
                 long minIndex,
                 boolean withVector) {
             this(namespace, vector, k, tags, null, minScore, minIndex, withVector);
+        }
+
+        public Search(
+                byte[] namespace,
+                float[] vector,
+                int k,
+                List<byte[]> tags,
+                @Nullable Filter filter,
+                double minScore,
+                long minIndex,
+                boolean withVector) {
+            this(namespace, null, vector, k, tags, filter, minScore, minIndex, withVector);
+        }
+
+        public boolean hasVector() {
+            return vector.length > 0;
         }
     }
 

@@ -102,6 +102,9 @@ class DataCommandTest {
 
         assertThat(runSuccessfully("recall", "basic", "--vector=1,0,0", "--limit=1"))
                 .isEqualTo("1.0000  m1  é😀\\u001B[2J\\u009B\\u007F\\u000A\\u202E  [a]  {\"n\":2}\n");
+        assertThat(runSuccessfully("recall", "basic", "--query=seconds")).matches("0\\.\\d+  m2  @second\n");
+        assertThat(runSuccessfully("recall", "basic", "--query=absent", "--vector=1,0,0"))
+                .startsWith("0.3333  m1");
         assertThat(runSuccessfully("recall", "basic", "--count", "--filter={\"metadata\":{\"n\":{\"gt\":1}}}"))
                 .isEqualTo("1\n");
         assertThat(runSuccessfully("recall", "basic", "m2", "--json"))

@@ -23,6 +23,7 @@ public final class Query {
     private final Kind kind;
     private final byte[] id;
     private final float[] vector;
+    private byte @Nullable [] text;
     private List<byte[]> tags = List.of();
     private @Nullable Filter filter;
     private int limit = Limits.DEFAULT_RESULT_COUNT;
@@ -42,6 +43,7 @@ public final class Query {
         kind = source.kind;
         id = source.id;
         vector = source.vector;
+        text = source.text;
         tags = source.tags;
         filter = source.filter;
         limit = source.limit;
@@ -64,6 +66,13 @@ public final class Query {
     /** Recalls the memories with the highest cosine similarity to {@code vector}. */
     public static Query search(float... vector) {
         return new Query(Kind.SEARCH, "", vector);
+    }
+
+    /** Recalls the memories with the highest BM25 scores for {@code text}. With a {@code vector}, it fuses both rankings. */
+    public static Query search(String text, float... vector) {
+        Query query = new Query(Kind.SEARCH, "", vector);
+        query.text = Utf8.encodeText("query", text);
+        return query;
     }
 
     /** Restricts a list or search to the memories that have all {@code tags}. */
@@ -148,7 +157,7 @@ public final class Query {
             case GET -> new RecallRequest.Get(namespace, id, minIndex, allFields);
             case LIST -> new RecallRequest.ListByTags(namespace, tags, filter, limit, cursor, minIndex, allFields);
             case SEARCH ->
-                new RecallRequest.Search(namespace, vector, limit, tags, filter, minScore, minIndex, allFields);
+                new RecallRequest.Search(namespace, text, vector, limit, tags, filter, minScore, minIndex, allFields);
         };
     }
 

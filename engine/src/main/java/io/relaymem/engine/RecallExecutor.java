@@ -5,9 +5,11 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
+import io.relaymem.engine.keyword.Bm25Ranking;
 import io.relaymem.engine.offheap.NativeChecksum;
 import io.relaymem.engine.query.CountScan;
 import io.relaymem.engine.query.GetScan;
+import io.relaymem.engine.query.KeywordScan;
 import io.relaymem.engine.query.ListCursor;
 import io.relaymem.engine.query.ListScan;
 import io.relaymem.engine.query.NamespaceListing;
@@ -46,9 +48,13 @@ final class RecallExecutor {
     private final GetScan getScan = new GetScan();
     private final ListScan listScan = new ListScan();
     private final SearchScan searchScan = new SearchScan();
+    private final Bm25Ranking keywordRanking = new Bm25Ranking();
 
     private final MemoryView view = new MemoryView();
     private final NativeChecksum checksum = NativeChecksum.getForCurrentThread();
+
+    /** Whether the last scan ended without a result because it {@link Scan#needsRestart}. */
+    private boolean isRestarting;
 
     static RecallExecutor getForCurrentThread() {
         return CURRENT.get();
@@ -94,6 +100,10 @@ final class RecallExecutor {
             if (isInline) {
                 return false;
             }
+            if (isRestarting) {
+                waitCount = 0;
+                continue;
+            }
             if (waitCount == MAX_WAIT_COUNT) {
                 throw new RequestException(
                         ErrorCode.REPLICA_BEHIND, "this node is applying a forget by filter to the namespace");
@@ -104,7 +114,7 @@ final class RecallExecutor {
     }
 
     /**
-     * Returns false, without a call to {@code sink}, if a write has changed the namespace only in part, or if {@code
+     * Returns false, without a call to {@code sink}, if a write has changed the namespace only in part, if the scan must restart, or if {@code
      * isInline} and the recall is expensive.
      */
     private boolean tryScanNamespace(
@@ -116,7 +126,8 @@ final class RecallExecutor {
             RecallSink sink) {
         EngineState state = partitions.getState();
         MemoryStore memories = state.getStores().get(EngineState.getPartition(slot));
-        Scan scan = beginScan(state, memories, request);
+        Scan scan = beginScan(state, memories, request, sink);
+        isRestarting = false;
         long nameHash = memories.getNamespaces().hashName(request.namespace());
         Shard shard = memories.getNamespaces().getShardByHash(nameHash);
         if (isInline && shard.equals(memories.getLargeWriteShard())) {
@@ -155,10 +166,15 @@ final class RecallExecutor {
             if (!isComplete) {
                 completeScan(scan, pin, sink);
             }
+            isRestarting = scan.needsRestart();
+            if (isRestarting) {
+                return false;
+            }
             verifyResults(state, scan);
             emitResults(scan, pin.getIndex(), sink);
             return true;
         } finally {
+            scan.releaseResources();
             memories.releasePin(pin);
         }
     }
@@ -182,7 +198,7 @@ final class RecallExecutor {
         }
     }
 
-    private Scan beginScan(EngineState state, MemoryStore memories, RecallRequest request) {
+    private Scan beginScan(EngineState state, MemoryStore memories, RecallRequest request, RecallSink sink) {
         return switch (request) {
             case RecallRequest.Get get -> getScan.begin(get, memories);
             case RecallRequest.ListByTags list -> listScan.begin(list, memories);
@@ -190,12 +206,14 @@ final class RecallExecutor {
             case RecallRequest.ListNamespaces _ -> throw new IllegalArgumentException("request has no namespace");
             case RecallRequest.Search search -> {
                 // The scan reads this many components from native memory, so it cannot rely on the caller's check.
-                if (search.vector().length != state.getDimension()) {
+                if (search.vector().length != state.getDimension() && (search.hasVector() || search.query() == null)) {
                     throw new RequestException(
                             ErrorCode.INVALID_ARGUMENT,
                             "vector has " + search.vector().length + " dimensions, expected " + state.getDimension());
                 }
-                yield searchScan.begin(search, memories);
+                yield search.query() == null
+                        ? searchScan.begin(search, memories)
+                        : new KeywordScan(search, memories, searchScan, keywordRanking, sink::checkDeadline);
             }
         };
     }
@@ -275,15 +293,17 @@ final class RecallExecutor {
             return false;
         }
         double skipNanos = NANOS_PER_EXPIRED_RECORD * memories.countExpiredRecords(namespace);
-        return skipNanos + estimateNanos(namespace, request) > MAX_INLINE_NANOS;
+        return skipNanos + estimateNanos(memories, namespace, request) > MAX_INLINE_NANOS;
     }
 
     private static boolean isUnfilteredList(RecallRequest.ListByTags list) {
         return list.tags().isEmpty() && list.filter() == null;
     }
 
-    private static double estimateNanos(long namespace, RecallRequest request) {
+    private static double estimateNanos(MemoryStore memories, long namespace, RecallRequest request) {
         return switch (request) {
+            case RecallRequest.Search search
+            when search.query() != null -> KeywordScan.estimateNanos(memories, namespace, search, MAX_INLINE_NANOS);
             case RecallRequest.Search search -> SearchScan.estimateNanos(namespace, search);
             case RecallRequest.ListByTags list ->
                 (isUnfilteredList(list) ? 0 : ListScan.estimateNanos(namespace, list))

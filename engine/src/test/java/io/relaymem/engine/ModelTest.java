@@ -28,6 +28,7 @@ final class ModelTest {
     private Map<String, Map<String, StoredMemory>> capturedNamespaces;
     private long capturedDigest;
     private int verifiedSnapshotCount;
+    private boolean hasWords;
 
     @AutoClose
     private EngineDriver driver;
@@ -54,6 +55,9 @@ final class ModelTest {
         driver = new EngineDriver(options);
         reference = new ReferenceEngine(options);
         generator = new RequestGenerator(random, dimension, namespaceCount, idCount);
+        if (hasWords) {
+            generator.enableWords();
+        }
         if (hasMassExpiry) {
             generator.enableMassExpiry();
         }
@@ -67,6 +71,21 @@ final class ModelTest {
         assertThat(seenStatuses)
                 .contains(WriteStatus.NOT_FOUND, WriteStatus.VERSION_MISMATCH, WriteStatus.REQUEST_ID_CONFLICT);
         assertThat(seenStatuses.contains(WriteStatus.MEMORY_FULL)).isEqualTo(maxMemoryBytes < 1_000_000);
+    }
+
+    @ParameterizedTest(name = "seed {0}, {1} namespaces, {2} ids, max-memory {3}, mass expiry {4}")
+    @CsvSource({
+        "21, 3, 8, 100000000, false",
+        "22, 2, 150, 100000000, false",
+        "23, 1, 2000, 100000000, false",
+        "24, 3, 200, 40000, false",
+        "25, 1, 1000, 100000000, true",
+        "26, 2, 300, 40000, true"
+    })
+    void keywordSearchesMatchReferenceEngine(
+            long seed, int namespaceCount, int idCount, long maxMemoryBytes, boolean hasMassExpiry) {
+        hasWords = true;
+        matchesReferenceEngine(seed, 4, namespaceCount, idCount, maxMemoryBytes, hasMassExpiry);
     }
 
     private void applyRandomEntry() {

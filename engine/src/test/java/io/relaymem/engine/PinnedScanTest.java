@@ -9,7 +9,9 @@ import io.relaymem.api.Limits;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.filter.Filter;
+import io.relaymem.engine.keyword.Bm25Ranking;
 import io.relaymem.engine.query.CountScan;
+import io.relaymem.engine.query.KeywordScan;
 import io.relaymem.engine.query.ListScan;
 import io.relaymem.engine.query.NamespaceListing;
 import io.relaymem.engine.query.Scan;
@@ -68,9 +70,29 @@ final class PinnedScanTest {
             };
             scan.setExpiryTimeMs(memories.getExpiryTimeMs(namespace));
             if (!scan.runStep(namespace, state.getAppliedIndex())) {
-                checkInterruptedScan(request, scan, namespace);
+                checkInterruptedScan(request, scan, namespace, () -> {});
                 interruptedCount++;
             }
+        }
+    }
+
+    /** Another search starts and ends within each, so that either can be the one that updates the index. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keywordSearchReturnsStateAtItsFirstStep(boolean hasMassExpiry) {
+        generator.enableWords();
+        if (hasMassExpiry) {
+            generator.enableMassExpiry();
+        }
+        memories = state.findStore(toBytes(generator.nextNamespace()));
+        for (int iteration = 0; iteration < 60; iteration++) {
+            applyRandomWrites();
+            checkKeywordSearch(() -> {
+                if (random.nextBoolean()) {
+                    applyRandomWrites();
+                    checkKeywordSearch(() -> {});
+                }
+            });
         }
     }
 
@@ -148,11 +170,26 @@ final class PinnedScanTest {
         };
     }
 
-    private void checkInterruptedScan(RecallRequest request, Scan scan, long namespace) {
+    private void checkKeywordSearch(Runnable interruption) {
+        byte[] name = toBytes(generator.nextNamespace());
+        long namespace =
+                memories.findUnexpiredNamespace(name, memories.getNamespaces().hashName(name));
+        if (namespace != NULL
+                && generator.nextRecall() instanceof RecallRequest.Search search
+                && search.query() != null) {
+            Scan scan = new KeywordScan(search, memories, new SearchScan(), new Bm25Ranking(), () -> {});
+            scan.setExpiryTimeMs(memories.getExpiryTimeMs(namespace));
+            assertThat(scan.runStep(namespace, state.getAppliedIndex())).isFalse();
+            checkInterruptedScan(search, scan, namespace, interruption);
+        }
+    }
+
+    private void checkInterruptedScan(RecallRequest request, Scan scan, long namespace, Runnable interruption) {
         Map<String, Map<String, StoredMemory>> expectedState = reference.copyNamespaces();
         Pin pin = memories.pinNamespace(namespace, state.getAppliedIndex());
         RecallResult result = new RecallResult();
         try {
+            interruption.run();
             do {
                 applyRandomWrites();
                 scan.testDeferredRecords();
@@ -161,6 +198,7 @@ final class PinnedScanTest {
             scan.mergeRemovedRecords(pin.getRemovedRecords());
             new RecallExecutor().emitResults(scan, pin.getIndex(), result);
         } finally {
+            scan.releaseResources();
             memories.releasePin(pin);
         }
         ReferenceRecalls.checkResult(expectedState, request, result);

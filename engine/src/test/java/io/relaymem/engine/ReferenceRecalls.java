@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** Checks a recall's result by filtering and sorting a whole namespace of the {@link ReferenceEngine}. */
 final class ReferenceRecalls {
-    private record ScoredMemory(StoredMemory memory, double score) {}
+    record ScoredMemory(StoredMemory memory, double score) {}
 
     private ReferenceRecalls() {}
 
@@ -37,8 +37,9 @@ final class ReferenceRecalls {
                                 .count());
             case RecallRequest.ListNamespaces listing -> checkNamespaces(namespaces, listing, actual);
             case RecallRequest.Search search -> {
-                List<ScoredMemory> expected =
-                        searchMemories(ReferenceFilter.applyFilter(memories, search.filter()), search);
+                List<ScoredMemory> expected = search.query() == null
+                        ? searchMemories(ReferenceFilter.applyFilter(memories, search.filter()), search)
+                        : ReferenceKeywords.searchMemories(memories, search);
                 assertThat(actual.memories)
                         .isEqualTo(expected.stream().map(ScoredMemory::memory).toList());
                 assertThat(actual.scores)
@@ -71,7 +72,7 @@ final class ReferenceRecalls {
                 .toList();
     }
 
-    private static List<ScoredMemory> searchMemories(Map<String, StoredMemory> memories, RecallRequest.Search search) {
+    static List<ScoredMemory> searchMemories(Map<String, StoredMemory> memories, RecallRequest.Search search) {
         return filterByTags(memories, search.tags())
                 .filter(memory -> !memory.vector().isEmpty())
                 .map(memory -> new ScoredMemory(memory, computeScore(search.vector(), memory.vector())))

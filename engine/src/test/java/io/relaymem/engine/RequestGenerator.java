@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 
 /** Draws requests over few namespaces, ids and tags, so that operations often meet existing memories. */
 final class RequestGenerator {
+    private static final List<String> WORDS = List.of("the", "tea", "What", "is", "Teas", "-", "café", "花生过敏");
+
     private final RandomGenerator random;
     private final int dimension;
     private final int namespaceCount;
@@ -24,6 +26,7 @@ final class RequestGenerator {
     private final List<WriteRequest> history = new ArrayList<>();
     private float[] previousVector;
     private boolean isMassExpiryEnabled;
+    private boolean areWordsEnabled;
     private List<String> namespacesOfOnePartition;
 
     RequestGenerator(RandomGenerator random, int dimension, int namespaceCount, int idCount) {
@@ -36,6 +39,11 @@ final class RequestGenerator {
     /** Gives nearly every memory a time to live, and puts the namespaces in three hash slots. */
     void enableMassExpiry() {
         isMassExpiryEnabled = true;
+    }
+
+    /** Makes the texts of words, and most recalls keyword or hybrid searches. */
+    void enableWords() {
+        areWordsEnabled = true;
     }
 
     void useOnePartition() {
@@ -67,6 +75,18 @@ final class RequestGenerator {
         byte[] namespace = toBytes(nextNamespace());
         int count = random.nextInt(8) == 0 ? Limits.MAX_RESULT_COUNT : random.nextInt(1, 20);
         double minScore = random.nextInt(4) == 0 ? random.nextDouble(-1, 1) : Double.NEGATIVE_INFINITY;
+        if (areWordsEnabled && random.nextInt(8) > 0) {
+            return new RecallRequest.Search(
+                    namespace,
+                    nextWords(random.nextInt(1, 6)),
+                    random.nextBoolean() ? nextVector() : new float[0],
+                    count,
+                    nextTags(1),
+                    nextFilter(),
+                    minScore / 2,
+                    RecallRequest.LINEARIZABLE,
+                    true);
+        }
         return switch (random.nextInt(7)) {
             case 0 -> new RecallRequest.Get(namespace, toBytes(nextId()), RecallRequest.LINEARIZABLE, true);
             case 1, 2 ->
@@ -185,7 +205,21 @@ final class RequestGenerator {
         return (number % 5 == 0 ? "é" : "m") + number;
     }
 
+    /** Low word numbers are common, and high ones rare. */
+    private byte[] nextWords(int count) {
+        StringBuilder text = new StringBuilder();
+        for (int i = 0; i < count; i++) {
+            int number = random.nextInt(1 << random.nextInt(12));
+            text.append(number < WORDS.size() ? WORDS.get(number) : (number % 8 == 0 ? "ORD-" : "") + number);
+            text.append(random.nextInt(9) == 0 ? ",\n" : " ");
+        }
+        return toBytes(text.toString());
+    }
+
     private byte[] nextText() {
+        if (areWordsEnabled) {
+            return nextWords(random.nextInt(random.nextInt(30) == 0 ? 300 : 12));
+        }
         return toBytes(
                 Integer.toString(random.nextInt(1000)).repeat(random.nextInt(random.nextInt(30) == 0 ? 700 : 12)));
     }

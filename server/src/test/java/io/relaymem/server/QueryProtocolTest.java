@@ -79,6 +79,30 @@ class QueryProtocolTest extends SingleNodeTestBase {
     }
 
     @Test
+    void searchTakesAQueryAVectorOrBoth() throws IOException {
+        postFields("remember", "'namespace':'words','id':'tea','request_id':'tea','text':'Likes green tea'");
+        postFields("remember", "'namespace':'words','id':'car','request_id':'car','text':'Has a car','vector':[1,0]");
+
+        assertThat(postFields("search", "'namespace':'words','query':'teas'").findValuesAsText("score"))
+                .containsExactly("0.4545454");
+        assertThat(postFields("search", "'namespace':'words','query':'teas','vector':[1,0]")
+                        .findValuesAsText("id"))
+                .containsExactly("tea", "car");
+        assertThat(extractIds(resp.callCommand("MEM.SEARCH", "words", "QUERY", "TEA")))
+                .containsExactly("tea");
+        assertThat(extractIds(
+                        resp.callCommand("MEM.SEARCH", "words", "query", "tea", "VALUES", 2, 1, 0, "MINSCORE", 0.5)))
+                .containsExactly("tea");
+        assertThat(http.postJson("/v1/search", "{'namespace':'words'}").body()).contains("query or vector is required");
+        assertThat(http.postJson("/v1/search", "{'namespace':'words','query':''}")
+                        .body())
+                .contains("query must not be empty");
+        assertThat(http.postJson("/v1/list", "{'namespace':'words','query':'tea'}")
+                        .body())
+                .contains("query is not allowed");
+    }
+
+    @Test
     void forgetWithATimeInMicrosecondsIsRefusedAndDeletesNothing() throws IOException {
         String filter = "{\"created_at_ms\":{\"lt\":1796986102373560}}";
         String message =

@@ -26,6 +26,7 @@ public enum Field {
     CREATED_AT_MS,
     UPDATED_AT_MS,
     EXPIRES_AT_MS,
+    QUERY,
     METADATA_PATCH;
 
     private final String jsonName = name().toLowerCase(Locale.ROOT);

@@ -30,6 +30,7 @@ public final class RequestBuilder {
     private byte[] id = UNSET;
     private byte[] requestId = UNSET;
     private byte @Nullable [] text;
+    private byte @Nullable [] query;
     private @Nullable List<byte[]> tags;
     private float @Nullable [] vector;
     private byte @Nullable [] metadata;
@@ -63,6 +64,7 @@ public final class RequestBuilder {
             case ID -> id = checkName(name, value);
             case REQUEST_ID -> requestId = checkName(name, value);
             case TEXT -> text = checkString(name, value, Limits.MAX_TEXT_BYTES);
+            case QUERY -> query = checkString(name, requireNonEmpty(name, value), Limits.MAX_TEXT_BYTES);
             case CURSOR -> cursor = value; // The engine owns the cursor format.
             default -> throw new IllegalArgumentException(field + " is not a string field");
         }
@@ -189,16 +191,7 @@ public final class RequestBuilder {
             case LIST ->
                 new RecallRequest.ListByTags(
                         namespace, requiredTags, filter, resultCount, cursor, minIndex, withVector);
-            case SEARCH ->
-                new RecallRequest.Search(
-                        namespace,
-                        Objects.requireNonNull(vector),
-                        resultCount,
-                        requiredTags,
-                        filter,
-                        minScore,
-                        minIndex,
-                        withVector);
+            case SEARCH -> createSearch(requiredTags);
             case COUNT -> new RecallRequest.Count(namespace, requiredTags, filter, minIndex);
             case NAMESPACES ->
                 new RecallRequest.ListNamespaces(
@@ -209,6 +202,22 @@ public final class RequestBuilder {
     Operation buildBatchOperation(RequestKind kind) {
         checkFields(kind, kind.getRequiredMask() & ~BATCH_LEVEL_MASK);
         return createOperation(kind);
+    }
+
+    private Request createSearch(List<byte[]> requiredTags) {
+        if (query == null && vector == null) {
+            throw RequestErrors.createInvalid("query or vector is required");
+        }
+        return new RecallRequest.Search(
+                namespace,
+                query,
+                vector == null ? new float[0] : vector,
+                resultCount,
+                requiredTags,
+                filter,
+                minScore,
+                minIndex,
+                withVector);
     }
 
     private Operation createOperation(RequestKind kind) {
@@ -278,10 +287,14 @@ public final class RequestBuilder {
     }
 
     static byte[] checkName(String field, byte[] value) {
+        return checkString(field, requireNonEmpty(field, value), Limits.MAX_NAME_BYTES);
+    }
+
+    private static byte[] requireNonEmpty(String field, byte[] value) {
         if (value.length == 0) {
             throw RequestErrors.createInvalid(field + " must not be empty");
         }
-        return checkString(field, value, Limits.MAX_NAME_BYTES);
+        return value;
     }
 
     static byte[] checkString(String field, byte[] value, int maxBytes) {

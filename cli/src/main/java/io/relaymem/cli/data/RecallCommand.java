@@ -35,7 +35,13 @@ public final class RecallCommand extends DataCommand {
             description = "Searches for the most similar memories.")
     private @Nullable VectorArgument vector;
 
-    @Option(names = "--min-score", paramLabel = "SCORE", description = "The lowest cosine similarity of a search.")
+    @Option(
+            names = "--query",
+            paramLabel = "TEXT",
+            description = "Searches for these words. With --vector, fuses both rankings.")
+    private @Nullable String text;
+
+    @Option(names = "--min-score", paramLabel = "SCORE", description = "The lowest score of a search.")
     private @Nullable Double minScore;
 
     @Option(names = "--tag", paramLabel = "TAG", description = "A required tag; repeat the option for several.")
@@ -79,14 +85,18 @@ public final class RecallCommand extends DataCommand {
     }
 
     private Query createQuery() {
-        if (Stream.of(id != null, vector != null, countOnly)
+        if (Stream.of(id != null, vector != null || text != null, countOnly)
                         .filter(isGiven -> isGiven)
                         .count()
                 > 1) {
-            throw new IllegalArgumentException("at most one of ID, --vector and --count is allowed");
+            throw new IllegalArgumentException(
+                    "at most one of ID, " + (text == null ? "--vector" : "--query") + " and --count is allowed");
         }
         if (id != null) {
             return Query.get(id);
+        }
+        if (text != null) {
+            return vector == null ? Query.search(text) : Query.search(text, vector.components());
         }
         return vector == null ? Query.list() : Query.search(vector.components());
     }

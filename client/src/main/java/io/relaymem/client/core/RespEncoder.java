@@ -35,6 +35,7 @@ final class RespEncoder {
     private static final byte[] REQUEST_ID = encodeAscii("REQID");
     private static final byte[] TEXT = encodeAscii("TEXT");
     private static final byte[] TAG = encodeAscii("TAG");
+    private static final byte[] QUERY = encodeAscii("QUERY");
     private static final byte[] FILTER = encodeAscii("FILTER");
     private static final byte[] VECTOR = encodeAscii("VECTOR");
     private static final byte[] METADATA = encodeAscii("META");
@@ -152,7 +153,8 @@ final class RespEncoder {
                 if (search.minScore() != Double.NEGATIVE_INFINITY) {
                     addPair(MIN_SCORE, encodeAscii(Double.toString(search.minScore())));
                 }
-                vector = search.vector();
+                addPair(QUERY, search.query());
+                vector = search.hasVector() || search.query() == null ? search.vector() : null;
             }
             case RecallRequest.Count count -> {
                 addPair(COUNT, count.namespace());

@@ -3,6 +3,8 @@ package io.relaymem.engine.query;
 import io.relaymem.api.filter.Filter;
 import io.relaymem.engine.store.MemoryStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,10 @@ final class NarrowedRecords {
             return null;
         }
         return new NarrowedRecords(records);
+    }
+
+    LongSet copyRecords() {
+        return new LongOpenHashSet(remainingRecords);
     }
 
     /** Moves up to {@code maxCount} records to {@code target}, and returns whether none remains. */

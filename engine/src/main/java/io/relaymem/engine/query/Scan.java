@@ -34,6 +34,14 @@ public interface Scan {
     /** Considers the records that the writer removed during the scan. A step may have seen some of them already. */
     void mergeRemovedRecords(LongArrayList records);
 
+    /** Returns whether the completed scan has only prepared an index, so that the recall must begin again. */
+    default boolean needsRestart() {
+        return false;
+    }
+
+    /** Ends a scan that was pinned, also after an exception. */
+    default void releaseResources() {}
+
     /** Returns the records of the result, in order. The list is reused by the next scan. */
     LongArrayList getResults();
 

@@ -6,6 +6,7 @@ import io.relaymem.api.HashSlots;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.format.StableHash;
+import io.relaymem.engine.keyword.KeywordIndexes;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.SharedChunks;
 import java.util.ArrayList;
@@ -31,6 +32,8 @@ public final class EngineState implements AutoCloseable {
     private final WallOffset wallOffset = new WallOffset();
     private final AtomicLong appliedIndex = new AtomicLong();
     private final PartitionSignals signals = new PartitionSignals();
+    private final KeywordIndexes keywordIndexes =
+            new KeywordIndexes(() -> getSettings().maxMemoryBytes() / 2);
     private final int dimension;
     private final List<MemoryStore> stores;
     private final RequestIdTable requestIds;
@@ -90,11 +93,11 @@ public final class EngineState implements AutoCloseable {
     }
 
     public long getAllocatedBytes() {
-        return allocators.stream().mapToLong(Allocator::getAllocatedBytes).sum();
+        return allocators.stream().mapToLong(Allocator::getAllocatedBytes).sum() + keywordIndexes.getByteCount();
     }
 
     public long getReservedBytes() {
-        return chunks.getReservedBytes();
+        return chunks.getReservedBytes() + keywordIndexes.getByteCount();
     }
 
     /** Returns what counts towards max-memory, without the {@link Overhead}. */
@@ -126,6 +129,10 @@ public final class EngineState implements AutoCloseable {
 
     public int getDimension() {
         return dimension;
+    }
+
+    public KeywordIndexes getKeywordIndexes() {
+        return keywordIndexes;
     }
 
     public RequestIdTable getRequestIds() {
@@ -185,6 +192,7 @@ public final class EngineState implements AutoCloseable {
     @Override
     public void close() {
         stores.forEach(MemoryStore::close);
+        keywordIndexes.close();
         requestIds.close();
         allocators.forEach(Allocator::close);
         chunks.close();

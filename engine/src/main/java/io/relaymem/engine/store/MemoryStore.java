@@ -4,6 +4,7 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.api.HashSlots;
+import io.relaymem.engine.keyword.KeywordIndexes;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteLog;
 import java.util.List;
@@ -61,7 +62,8 @@ public final class MemoryStore {
         this.partition = partition;
         this.recordAllocator = state.createAllocator();
         this.namespaces = new NamespaceTable(indexAllocator, tableHasher, new NamespaceChanges(state::getAppliedIndex));
-        this.indexes = RecordIndexes.create(indexAllocator, tableHasher, state.getDimension());
+        this.indexes =
+                RecordIndexes.create(indexAllocator, tableHasher, state.getDimension(), state.getKeywordIndexes());
         this.expiryAccounting = ExpiryAccounting.create(indexAllocator, partition, state.getSignals());
         this.reclaimer = new Reclaimer(indexAllocator, recordAllocator, indexes, expiryAccounting);
         this.compactor = new Compactor(recordAllocator, namespaces, indexes, expiryAccounting);
@@ -123,6 +125,10 @@ public final class MemoryStore {
         if (indexes.postings().addField(namespace, fieldName, reader)) {
             state.getSignals().setGarbage(partition, true);
         }
+    }
+
+    public KeywordIndexes getKeywordIndexes() {
+        return indexes.keywords();
     }
 
     public VectorIndex getVectorIndex() {
@@ -444,6 +450,7 @@ public final class MemoryStore {
         prepareChange(namespace);
         namespaces.removeNamespace(namespace);
         Namespace.markDropped(namespace);
+        indexes.keywords().removeNamespace(namespace);
         namespaces.getChanges().publishChange(namespace, /* isCreation= */ false);
         Totals expired = Totals.ZERO;
         if (Namespace.getExpiryHeader(namespace) != NULL) {

@@ -3,18 +3,21 @@ package io.relaymem.engine.store;
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
+import io.relaymem.engine.keyword.KeywordIndexes;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteKeyIndex;
 
-/** Keeps a namespace's totals and its indexes (id, version, vector and postings) consistent with each other. */
-record RecordIndexes(ByteKeyIndex ids, VersionIndex versions, VectorIndex vectors, Postings postings) {
-    static RecordIndexes create(Allocator allocator, Hasher64 tableHasher, int dimension) {
+/** Keeps a namespace's totals and its indexes (id, version, vector, postings and keywords) consistent with each other. */
+record RecordIndexes(
+        ByteKeyIndex ids, VersionIndex versions, VectorIndex vectors, Postings postings, KeywordIndexes keywords) {
+    static RecordIndexes create(Allocator allocator, Hasher64 tableHasher, int dimension, KeywordIndexes keywords) {
         ByteKeyIndex ids = new ByteKeyIndex(allocator, tableHasher, MemoryRecord.ID, MemoryRecord.ID_LENGTH);
         return new RecordIndexes(
                 ids,
                 new VersionIndex(allocator),
                 new VectorIndex(allocator, dimension),
-                new Postings(allocator, tableHasher, ids));
+                new Postings(allocator, tableHasher, ids),
+                keywords);
     }
 
     void addRecord(long namespace, long record, long idHash) {
@@ -32,6 +35,7 @@ record RecordIndexes(ByteKeyIndex ids, VersionIndex versions, VectorIndex vector
         VersionIndex.relocateRecord(namespace, previousAddress, record);
         vectors.relocateRecord(namespace, record);
         postings.relocateRecord(namespace, previousAddress, record);
+        keywords.relocateRecord(namespace, previousAddress, record);
     }
 
     void removeRecord(long namespace, long record, long idHash) {
@@ -41,5 +45,6 @@ record RecordIndexes(ByteKeyIndex ids, VersionIndex versions, VectorIndex vector
         versions.removeRecord(namespace, record);
         vectors.removeRecord(namespace, record);
         postings.removeRecord(namespace, record, idHash);
+        keywords.removeRecord(namespace, record);
     }
 }

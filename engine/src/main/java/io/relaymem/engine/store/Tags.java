@@ -38,7 +38,7 @@ public final class Tags {
         return signature;
     }
 
-    static int computeSignature(long record) {
+    public static int computeSignature(long record) {
         int signature = 0;
         long end = MemoryRecord.getTextAddress(record);
         for (long tag = MemoryRecord.getFirstTag(record); tag < end; tag = getNext(tag)) {

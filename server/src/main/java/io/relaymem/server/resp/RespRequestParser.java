@@ -36,6 +36,7 @@ final class RespRequestParser {
         FILTER(Field.FILTER),
         CREATEDAT(Field.CREATED_AT_MS),
         UPDATEDAT(Field.UPDATED_AT_MS),
+        QUERY(Field.QUERY),
         EXPIRESAT(Field.EXPIRES_AT_MS);
 
         private final Field field;
@@ -99,7 +100,7 @@ final class RespRequestParser {
         }
         switch (option) {
             case TAG -> builder.addTag(arguments.copyBytes(valueIndex));
-            case REQID, TEXT, CURSOR -> builder.setString(field, arguments.copyBytes(valueIndex));
+            case REQID, TEXT, QUERY, CURSOR -> builder.setString(field, arguments.copyBytes(valueIndex));
             case K, LIMIT, TTL, IFVERSION, MININDEX, CREATEDAT, UPDATEDAT, EXPIRESAT ->
                 builder.setInteger(field, arguments.parseLong(valueIndex, field.getJsonName()));
             case MINSCORE -> builder.setMinScore(arguments.parseDouble(valueIndex, field.getJsonName()));

@@ -1,0 +1,117 @@
+package io.relaymem.engine.keyword;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import org.apache.lucene.analysis.WordlistLoader;
+import org.apache.lucene.analysis.snowball.SnowballFilter;
+import org.jspecify.annotations.Nullable;
+
+/** Turns text into the 64-bit hashes of its terms. One thread reuses an instance. */
+final class TermHasher {
+    private static final int CACHED_WORD_COUNT = 1 << 17;
+    private static final ThreadLocal<TermHasher> CURRENT = ThreadLocal.withInitial(() -> new TermHasher(loadTables()));
+
+    /** Loading them takes about 0.3 s, so a node does it only when it is first searched by text. */
+    private static volatile @Nullable Tables sharedTables;
+
+    private final WordAnalyzer analyzer = new WordAnalyzer();
+    private final Hasher64 hasher;
+    private final long[] cache;
+    private final LongSet stopTerms;
+
+    /**
+     * @param hasher has a secret seed, so that chosen words do not collide. No result depends on the values of hashes.
+     * @param cache the words that have one term, each as the XOR of its hash and the term, and then the term. All threads use it
+     *     without a lock: an entry that two have written in part matches no word.
+     */
+    private record Tables(Hasher64 hasher, long[] cache, LongSet stopTerms) {}
+
+    private TermHasher(Tables tables) {
+        hasher = tables.hasher;
+        cache = tables.cache;
+        stopTerms = tables.stopTerms;
+    }
+
+    static TermHasher getForCurrentThread() {
+        return CURRENT.get();
+    }
+
+    static boolean isLoaded() {
+        return sharedTables != null;
+    }
+
+    /** Returns the distinct terms in order, without English stop words unless there are no others. */
+    long[] hashQuery(byte[] query) {
+        LongArrayList terms = new LongArrayList();
+        hashText(query, query.length, terms);
+        LongSet distinctTerms = new LongLinkedOpenHashSet(terms);
+        if (!stopTerms.containsAll(distinctTerms)) {
+            distinctTerms.removeIf((long term) -> stopTerms.contains(term));
+        }
+        return distinctTerms.toLongArray();
+    }
+
+    /** Appends the terms of the first {@code length} bytes of the UTF-8 {@code text}. */
+    void hashText(byte[] text, int length, LongArrayList terms) {
+        for (int start = 0, end; start < length; start = end + 1) {
+            end = start;
+            while (end < length && Byte.toUnsignedInt(text[end]) > ' ') {
+                end++;
+            }
+            if (end > start) {
+                hashWord(text, start, end - start, terms);
+            }
+        }
+    }
+
+    private void hashWord(byte[] text, int start, int length, LongArrayList terms) {
+        long wordHash = hasher.hashBytesToLong(text, start, length);
+        int entry = 2 * ((int) wordHash & (CACHED_WORD_COUNT - 1));
+        long cachedTerm = cache[entry + 1];
+        if ((cache[entry] ^ cachedTerm) == wordHash) {
+            terms.add(cachedTerm);
+            return;
+        }
+        int previousCount = terms.size();
+        analyzer.analyzeWord(new String(text, start, length, UTF_8), term -> terms.add(hasher.hashCharsToLong(term)));
+        if (terms.size() == previousCount + 1) {
+            cache[entry] = wordHash ^ terms.topLong();
+            cache[entry + 1] = terms.topLong();
+        }
+    }
+
+    private static synchronized Tables loadTables() {
+        Tables tables = sharedTables;
+        if (tables == null) {
+            Hasher64 hasher = Hashing.polymurHash2_0(0, new SecureRandom().nextLong());
+            tables = new Tables(hasher, new long[2 * CACHED_WORD_COUNT], loadStopTerms(hasher));
+            sharedTables = tables;
+        }
+        return tables;
+    }
+
+    private static LongSet loadStopTerms(Hasher64 hasher) {
+        LongSet terms = new LongOpenHashSet();
+        WordAnalyzer analyzer = new WordAnalyzer();
+        // Thai loads a dictionary, which an event loop must not wait for.
+        analyzer.analyzeWord("ภาษาไทย", _ -> {});
+        try (InputStream words = SnowballFilter.class.getResourceAsStream("english_stop.txt")) {
+            for (Object word : WordlistLoader.getSnowballWordSet(words)) {
+                analyzer.analyzeWord(new String((char[]) word), term -> terms.add(hasher.hashCharsToLong(term)));
+            }
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+        return terms;
+    }
+}

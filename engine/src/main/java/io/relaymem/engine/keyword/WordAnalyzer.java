@@ -1,0 +1,104 @@
+package io.relaymem.engine.keyword;
+
+import com.ibm.icu.text.FilteredNormalizer2;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.UnicodeSet;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.icu.ICUFoldingFilter;
+import org.apache.lucene.analysis.icu.ICUNormalizer2Filter;
+import org.apache.lucene.analysis.icu.segmentation.DefaultICUTokenizerConfig;
+import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.jspecify.annotations.Nullable;
+import org.tartarus.snowball.ext.EnglishStemmer;
+
+/**
+ * Turns a word, which is a run of text without ASCII white space, into terms: its folded and stemmed parts, and each pair of
+ * adjacent parts. The pairs give identifiers and dates their order, and are the bigrams of Chinese, Japanese and Korean.
+ * All Unicode data is ICU's, so no term depends on the JDK. One thread reuses an instance.
+ */
+public final class WordAnalyzer {
+    /** The marks of Thai, Lao and kana distinguish words, so they are not removed like accents. */
+    private final Normalizer2 folding = new FilteredNormalizer2(
+            ICUFoldingFilter.NORMALIZER, new UnicodeSet("[^\\u0e00-\\u0eff\\u3040-\\u30ff]").freeze());
+
+    private final Tokenizer tokenizer =
+            new ICUTokenizer(new DefaultICUTokenizerConfig(/* cjkAsWords= */ false, /* myanmarAsWords= */ true));
+    private final TokenStream tokens = new ICUFoldingFilter(new ICUNormalizer2Filter(tokenizer), folding);
+    private final CharTermAttribute token = tokens.addAttribute(CharTermAttribute.class);
+    private final EnglishStemmer stemmer = new EnglishStemmer();
+    private @Nullable String previousPart;
+
+    /** A part is a run of letters, a run of digits, or one syllable. */
+    private enum CharacterClass {
+        LETTER,
+        DIGIT,
+        SYLLABLE,
+        SEPARATOR
+    }
+
+    public void analyzeWord(String word, Consumer<String> terms) {
+        previousPart = null;
+        tokenizer.setReader(new StringReader(word));
+        try (TokenStream stream = tokens) {
+            stream.reset();
+            while (stream.incrementToken()) {
+                splitToken(token.toString(), terms);
+            }
+            stream.end();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    private void splitToken(String text, Consumer<String> terms) {
+        for (int start = 0, end; start < text.length(); start = end) {
+            CharacterClass partClass = classifyCharacter(text.charAt(start));
+            end = text.offsetByCodePoints(start, 1);
+            while (partClass != CharacterClass.SYLLABLE
+                    && end < text.length()
+                    && classifyCharacter(text.charAt(end)) == partClass) {
+                end++;
+            }
+            if (partClass != CharacterClass.SEPARATOR) {
+                String part = text.substring(start, end);
+                addPart(partClass == CharacterClass.LETTER ? stemPart(part) : part, terms);
+            }
+        }
+    }
+
+    private void addPart(String part, Consumer<String> terms) {
+        terms.accept(part);
+        if (previousPart != null) {
+            terms.accept(previousPart + ' ' + part);
+        }
+        previousPart = part;
+    }
+
+    private String stemPart(String part) {
+        stemmer.setCurrent(part);
+        stemmer.stem();
+        return stemmer.getCurrent();
+    }
+
+    private static CharacterClass classifyCharacter(char character) {
+        if (character >= 0x80) {
+            // Kana and Hangul. The tokenizer has separated Han characters already.
+            boolean isSyllable =
+                    (character >= 0x3040 && character <= 0x30FF) || (character >= 0xAC00 && character <= 0xD7AF);
+            return isSyllable ? CharacterClass.SYLLABLE : CharacterClass.LETTER;
+        }
+        if (character >= '0' && character <= '9') {
+            return CharacterClass.DIGIT;
+        }
+        // The stemmer removes a possessive.
+        return (character >= 'a' && character <= 'z') || character == '\''
+                ? CharacterClass.LETTER
+                : CharacterClass.SEPARATOR;
+    }
+}
