@@ -462,6 +462,29 @@ class RelaymemClientTest {
         assertThat(first.dataCommands).hasSize(5);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFollowerForwardsWritesUntilTheUnreachableLeaderIsReplaced(boolean refusesConnections) throws IOException {
+        if (refusesConnections) {
+            first.stopServer();
+        }
+        second.setReply(formatRedirect(first));
+        second.forwardedReply = WRITTEN;
+
+        Stream.generate(() -> client.writeAsync("u1", Change.forget("m1")))
+                .limit(100)
+                .toList()
+                .forEach(write -> assertThat(write.join()).isEqualTo(WRITE_RESULT));
+
+        try (ScriptedNode successor = new ScriptedNode()) {
+            successor.setReply(WRITTEN);
+            second.setReply(formatRedirect(successor));
+            while (successor.dataCommands.isEmpty()) {
+                assertThat(writeMemory()).isEqualTo(WRITE_RESULT);
+            }
+        }
+    }
+
     @Test
     void aSilentClusterDoesNotTakeThePendingRequestsOfAnother() {
         assignNamespaceAToSecondNode();

@@ -38,6 +38,10 @@ final class ScriptedNode implements AutoCloseable {
     volatile Supplier<String> replies = () -> NO_REPLY;
     final Deque<List<String>> probeCommands = new ConcurrentLinkedDeque<>();
     volatile Function<List<String>, String> probeReplies = _ -> "-ERR INVALID_ARGUMENT unknown command\r\n";
+
+    /** Replaces {@link #replies} after {@code CLIENT FORWARD ON}, unless it is null. */
+    volatile String forwardedReply;
+
     volatile String nodeTable = "";
     volatile String clusterInfo = "";
 
@@ -94,10 +98,12 @@ final class ScriptedNode implements AutoCloseable {
             socket.setTcpNoDelay(true);
             BufferedReader input = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
             boolean unordered = false;
+            boolean forwards = false;
             long sequence = 0;
             for (String header = input.readLine(); header != null; header = input.readLine()) {
                 List<String> command = readCommand(input, Integer.parseInt(header.substring(1)));
-                String reply = createReply(command, socket);
+                forwards = command.contains("FORWARD") ? command.contains("ON") : forwards;
+                String reply = createReply(command, socket, forwards);
                 String prefix = unordered ? "*2\r\n:" + sequence++ + "\r\n" : "";
                 unordered |= command.contains("UNORDERED");
                 if (reply.equals(DISCONNECT)) {
@@ -113,7 +119,7 @@ final class ScriptedNode implements AutoCloseable {
         }
     }
 
-    private String createReply(List<String> command, Socket socket) {
+    private String createReply(List<String> command, Socket socket, boolean forwards) {
         return switch (command.getFirst()) {
             case "CLUSTER" -> formatBulk(command.contains("INFO") ? clusterInfo : nodeTable);
             case "CLIENT", "PING" -> {
@@ -135,7 +141,7 @@ final class ScriptedNode implements AutoCloseable {
             default -> {
                 dataCommands.add(command);
                 dataSockets.add(socket);
-                yield replies.get();
+                yield forwards && forwardedReply != null ? forwardedReply : replies.get();
             }
         };
     }

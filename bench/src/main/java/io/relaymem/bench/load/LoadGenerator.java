@@ -83,6 +83,7 @@ public final class LoadGenerator implements AutoCloseable {
                 .map(_ -> new Measurements(traffic.durationSeconds(), sharding))
                 .toList();
         long startNanos = System.nanoTime();
+        io.relaymem.client.core.Variants.startNanos = startNanos;
         CompletableFuture<?> done =
                 startStages(thread -> createTimedStage(thread, traffic, measurements.get(thread.number()), startNanos));
         onStart.accept(startNanos);

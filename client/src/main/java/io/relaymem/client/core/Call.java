@@ -62,6 +62,9 @@ final class Call {
     /** An attempt of this write ended without proof that it will not commit. */
     boolean mayCommit;
 
+    /** Whether the latest attempt of this write asks a follower to forward it to the leader. */
+    boolean forwarded;
+
     @Nullable
     Refusal lastRefusal;
 

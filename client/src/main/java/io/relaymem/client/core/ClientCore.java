@@ -61,6 +61,7 @@ public final class ClientCore {
     private @Nullable Throwable sendFailure;
 
     private long nowNanos;
+    private long lastPassNanos;
     private boolean flushScheduled;
     private boolean timerScheduled;
     private boolean closed;
@@ -216,6 +217,11 @@ public final class ClientCore {
             pacer.recordFlush(nowNanos);
             runSendingTask(ClientCore::flushRouters);
         }
+        long pass = Variants.get(Variants.PASS, nowNanos);
+        if (pass > 0 && pacer.isActive() && pendingCalls.getCount() < 4000) {
+            java.util.concurrent.locks.LockSupport.parkNanos(lastPassNanos + 1000 * pass - 50_000 - System.nanoTime());
+            lastPassNanos = System.nanoTime();
+        }
         if (!timerScheduled && pendingCalls.getCount() > 0) {
             var _ = loop.schedule(this::runTimers, TIMER_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
             timerScheduled = true;
@@ -331,7 +337,7 @@ public final class ClientCore {
         if (address != null) {
             Node target = findOrAddNode(address, source.getRouter());
             routersBySlot[call.routingSlot] = target.getRouter();
-            target.getRouter().onRedirected(source, target);
+            target.getRouter().getLeaders().onRedirected(call, source, target, getNowNanos());
         }
         retryLatestAttempt(call, source);
     }

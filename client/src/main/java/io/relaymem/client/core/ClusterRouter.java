@@ -5,14 +5,11 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Queues the calls of one cluster, and sends each attempt to a node. Writes go to the leader. */
 final class ClusterRouter {
-    private static final long LEADER_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
     private final ClientCore core;
     private final List<Node> nodes = new ArrayList<>();
     private final List<RecallThroughput> throughputs = new ArrayList<>();
@@ -27,8 +24,7 @@ final class ClusterRouter {
     private final ProbePolicy probePolicy;
     private final ProbeSender probeSender;
     private final RecallConfirmer confirmer;
-    private @Nullable Node leader;
-    private long nextLeaderSearchNanos;
+    private final LeaderTracker leaders;
 
     /** Whether the core flushes this router and runs its timers. */
     boolean active;
@@ -42,14 +38,14 @@ final class ClusterRouter {
         probePolicy = new ProbePolicy(nodes, nowNanos);
         probeSender = new ProbeSender(nodes, probePolicy, hedgePolicy);
         confirmer = new RecallConfirmer(core, probePolicy, probeSender, this);
-        nextLeaderSearchNanos = nowNanos;
+        leaders = new LeaderTracker(nowNanos);
     }
 
     /** The first node added is the presumed leader. */
     Node addNode(InetSocketAddress address, long nowNanos) {
         Node node = new Node(core, this, address, nowNanos);
         if (nodes.isEmpty()) {
-            leader = node;
+            leaders.setLeader(node);
         }
         nodes.add(node);
         ranking.markOutdated();
@@ -61,9 +57,7 @@ final class ClusterRouter {
     void removeNode(Node node) {
         nodes.remove(node);
         ranking.markOutdated();
-        if (node.equals(leader)) {
-            leader = null;
-        }
+        leaders.removeNode(node);
         throughputs.remove(node.getThroughput());
         node.closeConnections();
     }
@@ -106,6 +100,7 @@ final class ClusterRouter {
         if (nodes.isEmpty()) {
             return;
         }
+        Node leader = leaders.getLeader();
         probeSender.hedgeInsufficientRounds(nowNanos, confirmer::onRoundOverdue);
         if (hasQueuedCalls()) {
             planner.updateRanks(leader, nowNanos);
@@ -113,6 +108,7 @@ final class ClusterRouter {
         }
         drainQueue(leaderQueue, call -> selectWriteNode(call, nowNanos), nowNanos);
         if (!anyNodeQueue.isEmpty() || slowNamespaces.hasWaitingCalls()) {
+            turn++;
             probePolicy.updateReachability();
             hedgePolicy.setRoundTrip(Math.max(probePolicy.getRoundTripNanos(), ranking.getNearestNanos()));
             slowNamespaces.releaseFastCalls(anyNodeQueue::addLast);
@@ -151,7 +147,9 @@ final class ClusterRouter {
             return false;
         }
         boolean isFirst = call.lastNode == null;
-        if (isFirst && call.path.usesProbes() && !planner.drawProbes()) {
+        if (isFirst
+                && call.path.usesProbes()
+                && (!planner.drawProbes() || Variants.get(Variants.PROBES, nowNanos) == 0)) {
             call.path = RecallPath.BARRIER;
         }
         Attempt attempt = probeSender.createAttempt(call, node, nowNanos);
@@ -163,26 +161,30 @@ final class ClusterRouter {
         return true;
     }
 
-    /**
-     * Without a responsive leader, writes stay queued and one at a time goes to another node. That node holds it
-     * until the election ends, and its answer releases the queue. Sending every write instead would only multiply the
-     * redirects to the failed leader.
-     */
     private @Nullable Node selectWriteNode(Call call, long nowNanos) {
+        Node leader = leaders.findViableLeader(nowNanos);
         if (leader != null) {
-            leader.markNeeded(nowNanos);
-        }
-        if (leader != null && leader.isViable(nowNanos)) {
+            call.forwarded = false;
             return leader.hasCapacity(call) ? leader : null;
         }
-        Node candidate = nowNanos - nextLeaderSearchNanos >= 0 ? selectNode(call, nowNanos) : null;
+        boolean searches = leaders.isSearchDue(call, nowNanos);
+        Node candidate = searches || leaders.isForwarding() ? selectNode(call, nowNanos) : null;
         if (candidate != null) {
-            nextLeaderSearchNanos = nowNanos + LEADER_SEARCH_INTERVAL_NANOS;
+            call.forwarded = !searches;
+            if (searches) {
+                leaders.recordSearch(nowNanos);
+            }
         }
         return candidate;
     }
 
+    private int turn;
+
     private @Nullable Node selectServingNode(Call call, long nowNanos) {
+        if (Variants.get(Variants.AFFINITY, nowNanos) == 0
+                && call.lastNode == null
+                && NodeSelector.isAvailable(nodes.get(turn % nodes.size()), call, nowNanos))
+            return nodes.get(turn % nodes.size());
         Node preferred = probePolicy.selectNode(call, planner.isRateHigh(), nowNanos);
         return preferred != null && NodeSelector.isAvailable(preferred, call, nowNanos)
                 ? preferred
@@ -268,17 +270,8 @@ final class ClusterRouter {
         }
     }
 
-    void onWriteAccepted(Node node) {
-        if (leader == null || !leader.isResponsive()) {
-            leader = node;
-        }
-    }
-
-    /** A follower's redirect may be outdated, so it does not replace a responsive leader, which redirects by itself. */
-    void onRedirected(Node source, Node target) {
-        if (leader == null || source.equals(leader) || !leader.isResponsive()) {
-            leader = target;
-        }
+    LeaderTracker getLeaders() {
+        return leaders;
     }
 
     void onRecallServed(Node node, Attempt attempt, long overtakingNanos) {
@@ -318,8 +311,8 @@ final class ClusterRouter {
             if (call.path.usesProbes()) {
                 node.getReporter().suspendProbes(core.getNowNanos());
             }
-        } else if (node.equals(leader)) {
-            leader = null;
+        } else {
+            leaders.removeNode(node);
         }
     }
 }

@@ -53,6 +53,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private int attemptCount;
     private int recallCount;
     private boolean ready;
+    private boolean forwardsWrites;
     private String closeReason = "closed";
 
     Connection(ClientCore core, Node node, Channel channel, long nowNanos) {
@@ -92,6 +93,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     /** Adds a command that is not an attempt. */
     void addCommand(SentCommand command) {
         window.addCommand(command);
+    }
+
+    /** Returns whether this changes the mode, so that the node must be told. */
+    boolean tryChangeForwarding(boolean forwards) {
+        boolean changes = forwards != forwardsWrites;
+        forwardsWrites = forwards;
+        return changes;
     }
 
     void writeBytes(OutputBuffer output) {
@@ -210,7 +218,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
             window.removeCommand(window.getOldestSequence());
             switch (command) {
                 case ProbeRound round -> node.getRouter().getConfirmer().onProbeFailed(round, node, refusal);
-                case Cancellation _ -> {}
+                case ControlCommand _ -> {}
                 case Attempt attempt -> {
                     node.onAttemptEnded(attempt.call());
                     core.onAttemptLost(attempt.call(), node, refusal);
@@ -259,7 +267,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     @Override
     public void onWritten(long sequence, WriteResult result) {
         Call call = endAttempt(sequence).call();
-        node.getRouter().onWriteAccepted(node);
+        node.getRouter().getLeaders().onWriteAccepted(call, node);
         if (core.finishCall(call)) {
             call.callback.onWritten(result);
         }
@@ -294,7 +302,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
 
     @Override
     public void onAcknowledged(long sequence) {
-        if (!(window.getCommand(sequence) instanceof Cancellation)) {
+        if (!(window.getCommand(sequence) instanceof ControlCommand)) {
             throw createMismatch(sequence);
         }
         window.removeCommand(sequence);
@@ -314,7 +322,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
             close("had a replaced token");
             return;
         }
-        if (window.getCommand(sequence) instanceof Cancellation) {
+        if (window.getCommand(sequence) instanceof ControlCommand) {
             window.removeCommand(sequence);
             return;
         }

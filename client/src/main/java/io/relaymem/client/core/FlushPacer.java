@@ -52,9 +52,10 @@ final class FlushPacer {
 
     /** Returns whether the queued requests, which {@code pendingCount} includes, should wait for more. */
     boolean defersFlush(int pendingCount, long nowNanos) {
-        return expectsMoreRequests(pendingCount, nowNanos)
-                && nowNanos - lastFlushNanos < FLUSH_INTERVAL_NANOS
-                && batchSize < MAX_BATCH_SIZE;
+        long max = Variants.get(Variants.BATCH, nowNanos);
+        return (max == 24 ? expectsMoreRequests(pendingCount, nowNanos) : rateHigh)
+                && nowNanos - lastFlushNanos < 1000 * Variants.get(Variants.FLUSH, nowNanos)
+                && batchSize < max;
     }
 
     /** Near the peak, none may come: a fixed number of callers who each wait for their answer would only be slowed. */
@@ -66,6 +67,7 @@ final class FlushPacer {
 
     /** Returns whether the client has enough requests to fill batches. */
     boolean isActive() {
+        if (Variants.BATCH.length > 1) return rateHigh;
         return rateHigh && peakPendingCount >= MIN_PEAK_COUNT;
     }
 

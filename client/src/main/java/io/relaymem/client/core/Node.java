@@ -193,6 +193,9 @@ final class Node {
             call.lastNode = this;
             return;
         }
+        if (call.write) {
+            output.setForwarding(call.forwarded, attempt.sentNanos());
+        }
         OutputBuffer buffer = output.getBuffer();
         int start = buffer.getLength();
         if (attempt.round() == null) {

@@ -62,10 +62,19 @@ final class NodeOutput {
         }
     }
 
+    /** Requires an available connection. Sets whether the node forwards the next write, instead of redirecting it. */
+    void setForwarding(boolean forwards, long nowNanos) {
+        Connection connection = selectConnection();
+        if (connection.tryChangeForwarding(forwards)) {
+            connection.addCommand(new ControlCommand(nowNanos));
+            RespEncoder.encodeCommand(buffer, "CLIENT", "FORWARD", forwards ? "ON" : "OFF");
+        }
+    }
+
     /** Asks the node to stop the recall {@code sequence} of {@code connection}. */
     void sendCancellation(Connection connection, long sequence, long nowNanos) {
         flush();
-        connection.addCommand(new Cancellation(nowNanos));
+        connection.addCommand(new ControlCommand(nowNanos));
         RespEncoder.encodeCommand(buffer, "CLIENT", "CANCEL", Long.toString(sequence));
         writeBuffer(connection);
     }
@@ -87,7 +96,7 @@ final class NodeOutput {
         if (core.getOptions().pipelineDepth() == 1) {
             return best;
         }
-        if (!core.sendsFullBatches()) {
+        if (!core.sendsFullBatches() || Variants.get(Variants.ONE, System.nanoTime()) == 1) {
             for (Connection connection : connections) {
                 if (connection.isReady() && !connection.isBusy() && !connection.isFull()) {
                     return connection;

@@ -59,7 +59,8 @@ public interface Protocol {
 
         /** The reply is a simple string. */
         default void onAcknowledged(long sequence) {
-            throw new IllegalStateException("reply " + sequence + " is a simple string, but no cancellation was sent");
+            throw new IllegalStateException(
+                    "reply " + sequence + " is a simple string, but no CLIENT command was sent");
         }
 
         void onRedirected(long sequence, String target);
