@@ -18,6 +18,7 @@ import io.relaymem.bench.measure.Measurements;
 import io.relaymem.bench.spi.Driver;
 import io.relaymem.bench.spi.Sharding;
 import io.relaymem.bench.spi.Target;
+import io.relaymem.bench.workload.ClientType;
 import io.relaymem.bench.workload.Workload;
 import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
@@ -84,26 +85,33 @@ public final class LoadGenerator implements AutoCloseable {
                 .toList();
         long startNanos = System.nanoTime();
         io.relaymem.client.core.Variants.startNanos = startNanos;
-        CompletableFuture<?> done =
-                startStages(thread -> createTimedStage(thread, traffic, measurements.get(thread.number()), startNanos));
+        CompletableFuture<?> done = startStages(createTimedStages(traffic, measurements, startNanos));
         onStart.accept(startNanos);
         done.join();
         return measurements.stream().reduce(Measurements::addMeasurements).orElseThrow();
     }
 
-    private Stage createTimedStage(
-            GeneratorThread thread, Traffic traffic, Measurements measurements, long startNanos) {
-        return traffic.rate() == Traffic.SATURATION
-                ? new ClosedLoopStage(
-                        thread,
-                        measurements,
-                        startNanos,
-                        Math.ceilDiv(dataset.workload().saturationConcurrency(), threads.size()))
-                : new OpenLoopStage(
-                        thread,
-                        measurements,
-                        startNanos,
-                        new PoissonArrivals(traffic, threads.size(), thread.random()));
+    private Function<GeneratorThread, Stage> createTimedStages(
+            Traffic traffic, List<Measurements> measurements, long startNanos) {
+        Workload workload = dataset.workload();
+        if (traffic.rate() == Traffic.SATURATION) {
+            int concurrency = Math.ceilDiv(workload.saturationConcurrency(), threads.size());
+            return thread -> new ClosedLoopStage(thread, measurements.get(thread.number()), startNanos, concurrency);
+        }
+        boolean independent = workload.client() == ClientType.PLAIN
+                || workload.javaClientCount() > 0
+                || Boolean.getBoolean("v.independent");
+        int scheduleCount = independent ? threads.size() : 1;
+        List<ArrivalSchedule> schedules = threads.stream()
+                .limit(scheduleCount)
+                .map(thread -> new ArrivalSchedule(
+                        new PoissonArrivals(traffic, scheduleCount, thread.random()),
+                        TimeUnit.SECONDS.toNanos(traffic.durationSeconds()),
+                        TimeUnit.MICROSECONDS.toNanos(workload.sendIntervalMicros()),
+                        threads.size() / scheduleCount))
+                .toList();
+        return thread -> new OpenLoopStage(
+                thread, measurements.get(thread.number()), startNanos, schedules.get(thread.number() % scheduleCount));
     }
 
     /** Repeats the writes of unknown outcome, reads every key back, and checks the history of all steps so far. */

@@ -9,51 +9,46 @@ import java.util.concurrent.TimeUnit;
  * interval go out together; latency runs from the scheduled time, so it includes that wait and any lag of the generator.
  */
 final class OpenLoopStage extends TimedStage {
-
     private static final int MAX_IN_FLIGHT_COUNT = 65_536;
 
-    /** A generator that is behind its schedule reads replies after this many arrivals. */
-    private static final int MAX_BATCH_SIZE = 4_096;
+    /** A generator that is behind its schedule reads replies after this many arrivals, so its backlog needs no memory. */
+    private static final int MAX_BATCH_SIZE = 512;
 
-    private final PoissonArrivals arrivals;
-    private final long sendIntervalNanos;
-    private long nextArrivalNanos;
+    /** An arrival that is this old is not sent, so that a run ends even if the generator is too slow. */
+    private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    OpenLoopStage(GeneratorThread thread, Measurements measurements, long startNanos, PoissonArrivals arrivals) {
+    private final ArrivalSchedule schedule;
+    private final long[] arrivalNanos = new long[MAX_BATCH_SIZE];
+
+    OpenLoopStage(GeneratorThread thread, Measurements measurements, long startNanos, ArrivalSchedule schedule) {
         super(thread, measurements, startNanos);
-        this.arrivals = arrivals;
-        sendIntervalNanos =
-                TimeUnit.MICROSECONDS.toNanos(thread.dataset().workload().sendIntervalMicros());
-        nextArrivalNanos = arrivals.drawArrivalNanos();
+        this.schedule = schedule;
     }
 
     @Override
     boolean issueRequests(long nowNanos) {
         long elapsedNanos = nowNanos - startNanos;
-        long dueNanos = Math.min(elapsedNanos, durationNanos - 1);
-        for (int count = 0; count < MAX_BATCH_SIZE && nextArrivalNanos <= dueNanos; count++) {
-            issueArrival(nowNanos);
-            nextArrivalNanos = arrivals.drawArrivalNanos();
+        int count = schedule.takeArrivals(elapsedNanos, arrivalNanos);
+        for (int index = 0; index < count; index++) {
+            issueArrival(arrivalNanos[index], nowNanos);
         }
-        if (nextArrivalNanos >= durationNanos) {
+        if (schedule.isExhausted()) {
             return false;
         }
-        long nextIssueNanos = nextArrivalNanos <= dueNanos
-                ? elapsedNanos
-                : Math.max(nextArrivalNanos, elapsedNanos + sendIntervalNanos);
         // A delay of at least 1 ns makes it a timer task, which lets the event loop read first.
-        scheduleIssue(Math.max(1, startNanos + nextIssueNanos - System.nanoTime()));
+        scheduleIssue(Math.max(1, startNanos + schedule.reserveTurn(elapsedNanos) - System.nanoTime()));
         return true;
     }
 
-    private void issueArrival(long nowNanos) {
+    private void issueArrival(long offsetNanos, long nowNanos) {
         boolean write = thread.factory().drawIsWrite();
-        GeneratedRequest request =
-                getInFlightCount() < MAX_IN_FLIGHT_COUNT ? thread.factory().drawRequest(write) : null;
+        long scheduledNanos = startNanos + offsetNanos;
+        boolean sends = getInFlightCount() < MAX_IN_FLIGHT_COUNT && nowNanos - scheduledNanos < MAX_LAG_NANOS;
+        GeneratedRequest request = sends ? thread.factory().drawRequest(write) : null;
         if (request == null) {
-            measurements.recordUnsent(write, nextArrivalNanos);
+            measurements.recordUnsent(write, offsetNanos);
         } else {
-            submitRequest(request, startNanos + nextArrivalNanos, nowNanos);
+            submitRequest(request, scheduledNanos, nowNanos);
         }
     }
 }

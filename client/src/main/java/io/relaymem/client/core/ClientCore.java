@@ -63,6 +63,7 @@ public final class ClientCore {
     private long nowNanos;
     private long lastPassNanos;
     private boolean flushScheduled;
+    private boolean continuationScheduled;
     private boolean timerScheduled;
     private boolean closed;
 
@@ -207,6 +208,19 @@ public final class ClientCore {
             loop.execute(this::flushCalls);
             flushScheduled = true;
         }
+    }
+
+    /** The loop reads replies before a timer task, but not before a plain one. */
+    void scheduleFlushAfterReading() {
+        if (!continuationScheduled) {
+            var _ = loop.schedule(this::continueFlush, 0, TimeUnit.NANOSECONDS);
+            continuationScheduled = true;
+        }
+    }
+
+    private void continueFlush() {
+        continuationScheduled = false;
+        scheduleFlush();
     }
 
     private void flushCalls() {

@@ -134,9 +134,14 @@ final class ClusterRouter {
     }
 
     private void drainQueue(ArrayDeque<Call> queue, Function<Call, @Nullable Node> selector, long nowNanos) {
+        int remainingCount = (int) Variants.get(Variants.CAP, nowNanos);
         for (Call call = queue.pollFirst(); call != null; call = queue.pollFirst()) {
             if (!call.finished && !trySendCall(call, selector.apply(call), nowNanos)) {
                 queue.addFirst(call);
+                return;
+            }
+            if (--remainingCount == 0) {
+                core.scheduleFlushAfterReading();
                 return;
             }
         }

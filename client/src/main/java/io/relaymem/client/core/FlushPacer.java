@@ -67,7 +67,7 @@ final class FlushPacer {
 
     /** Returns whether the client has enough requests to fill batches. */
     boolean isActive() {
-        if (Variants.BATCH.length > 1) return rateHigh;
+
         return rateHigh && peakPendingCount >= MIN_PEAK_COUNT;
     }
 

@@ -3,6 +3,8 @@ package io.relaymem.client.core;
 /** Selects competing designs by system properties. A list of values changes each second. */
 public final class Variants {
     public static volatile long startNanos = System.nanoTime();
+    public static final long[] PERIOD = parse("period", "0");
+    static final long[] CAP = parse("cap", "512");
     static final long[] FLUSH = parse("flush", "450");
     static final long[] PASS = parse("pass", "0");
     static final long[] BATCH = parse("batch", "24");
@@ -16,7 +18,7 @@ public final class Variants {
                 .toArray();
     }
 
-    static long get(long[] values, long nowNanos) {
+    public static long get(long[] values, long nowNanos) {
         return values.length == 1
                 ? values[0]
                 : values[Math.floorMod((nowNanos - startNanos) / 1_000_000_000L, values.length)];

@@ -23,7 +23,8 @@ public final class ProbedRecall implements RecallGate {
     /** A commit that the leader can report to this recall's probe arrives within half a round trip, plus jitter. */
     private static final int COMMIT_TIMEOUT_ROUND_TRIP_PERCENT = 55;
 
-    private static final long COMMIT_TIMEOUT_MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+    private static final long COMMIT_TIMEOUT_MARGIN_NANOS =
+            TimeUnit.MICROSECONDS.toNanos(Long.getLong("v.margin", 400));
 
     /** After a pause, the measured round trip can exceed a request's timeout. */
     private static final long MAX_COMMIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
