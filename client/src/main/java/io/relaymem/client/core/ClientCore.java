@@ -61,7 +61,6 @@ public final class ClientCore {
     private @Nullable Throwable sendFailure;
 
     private long nowNanos;
-    private long lastPassNanos;
     private boolean flushScheduled;
     private boolean continuationScheduled;
     private boolean timerScheduled;
@@ -230,11 +229,6 @@ public final class ClientCore {
         if (!pacer.defersFlush(pendingCalls.getCount(), nowNanos)) {
             pacer.recordFlush(nowNanos);
             runSendingTask(ClientCore::flushRouters);
-        }
-        long pass = Variants.get(Variants.PASS, nowNanos);
-        if (pass > 0 && pacer.isActive() && pendingCalls.getCount() < 4000) {
-            java.util.concurrent.locks.LockSupport.parkNanos(lastPassNanos + 1000 * pass - 50_000 - System.nanoTime());
-            lastPassNanos = System.nanoTime();
         }
         if (!timerScheduled && pendingCalls.getCount() > 0) {
             var _ = loop.schedule(this::runTimers, TIMER_INTERVAL_NANOS, TimeUnit.NANOSECONDS);

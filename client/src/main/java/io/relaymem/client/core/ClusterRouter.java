@@ -108,7 +108,6 @@ final class ClusterRouter {
         }
         drainQueue(leaderQueue, call -> selectWriteNode(call, nowNanos), nowNanos);
         if (!anyNodeQueue.isEmpty() || slowNamespaces.hasWaitingCalls()) {
-            turn++;
             probePolicy.updateReachability();
             hedgePolicy.setRoundTrip(Math.max(probePolicy.getRoundTripNanos(), ranking.getNearestNanos()));
             slowNamespaces.releaseFastCalls(anyNodeQueue::addLast);
@@ -183,13 +182,7 @@ final class ClusterRouter {
         return candidate;
     }
 
-    private int turn;
-
     private @Nullable Node selectServingNode(Call call, long nowNanos) {
-        if (Variants.get(Variants.AFFINITY, nowNanos) == 0
-                && call.lastNode == null
-                && NodeSelector.isAvailable(nodes.get(turn % nodes.size()), call, nowNanos))
-            return nodes.get(turn % nodes.size());
         Node preferred = probePolicy.selectNode(call, planner.isRateHigh(), nowNanos);
         return preferred != null && NodeSelector.isAvailable(preferred, call, nowNanos)
                 ? preferred

@@ -52,10 +52,9 @@ final class FlushPacer {
 
     /** Returns whether the queued requests, which {@code pendingCount} includes, should wait for more. */
     boolean defersFlush(int pendingCount, long nowNanos) {
-        long max = Variants.get(Variants.BATCH, nowNanos);
-        return (max == 24 ? expectsMoreRequests(pendingCount, nowNanos) : rateHigh)
-                && nowNanos - lastFlushNanos < 1000 * Variants.get(Variants.FLUSH, nowNanos)
-                && batchSize < max;
+        return expectsMoreRequests(pendingCount, nowNanos)
+                && nowNanos - lastFlushNanos < FLUSH_INTERVAL_NANOS
+                && batchSize < MAX_BATCH_SIZE;
     }
 
     /** Near the peak, none may come: a fixed number of callers who each wait for their answer would only be slowed. */
@@ -67,7 +66,6 @@ final class FlushPacer {
 
     /** Returns whether the client has enough requests to fill batches. */
     boolean isActive() {
-
         return rateHigh && peakPendingCount >= MIN_PEAK_COUNT;
     }
 

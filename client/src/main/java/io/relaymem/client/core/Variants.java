@@ -5,12 +5,8 @@ public final class Variants {
     public static volatile long startNanos = System.nanoTime();
     public static final long[] PERIOD = parse("period", "0");
     static final long[] CAP = parse("cap", "512");
-    static final long[] FLUSH = parse("flush", "450");
-    static final long[] PASS = parse("pass", "0");
-    static final long[] BATCH = parse("batch", "24");
     static final long[] PROBES = parse("probes", "1");
     static final long[] ONE = parse("one", "0");
-    static final long[] AFFINITY = parse("affinity", "1");
 
     private static long[] parse(String name, String fallback) {
         return java.util.Arrays.stream(System.getProperty("v." + name, fallback).split(","))
