@@ -270,3 +270,20 @@ def test_metadata_patch_is_merged_in_a_write_and_in_a_batch(client, namespace):
     client.write_batch(namespace, [Update("m1", metadata_patch={"nested": {"b": 2}})])
 
     assert client.get(namespace, "m1").metadata == {"kept": 1, "nested": {"a": 1, "b": 2}}
+
+
+def test_prefix_recalls_merge_the_namespaces_of_all_clusters(client, address, namespace):
+    names = [f"{namespace}/{number:02}" for number in range(20)]
+    for number, name in enumerate(names):
+        vector = create_vector(1, number // 2)
+        client.remember(name, "m", name, vector=vector, tags=f"t{number % 2}", updated_at_ms=2 * 10**12 - number)
+    client.remember(namespace + "x", "m", "another prefix", vector=create_vector(1))
+    client.remember("{" + namespace + "}1", "m", "one slot", vector=create_vector(1))
+
+    nearest = client.search_prefix(namespace + "/", create_vector(1), k=7, with_all_fields=True)
+    newest = asyncio.run(AsyncClient(address, timeout_s=60).list_prefix(namespace + "/", tags="t1", limit=8))
+
+    assert [(found.namespace, found.memory.text) for found in nearest] == [(name, name) for name in names[:7]]
+    assert nearest[2].memory.vector == create_vector(1, 1)
+    assert [found.namespace for found in newest] == names[1:17:2]
+    assert [found.memory.text for found in client.list_prefix("{" + namespace + "}")] == ["one slot"]

@@ -1,13 +1,15 @@
+import { endianness } from "node:os";
 import type { Cluster } from "./cluster.js";
 import { type CredentialOptions, Credentials } from "./credentials.js";
 import { RequestError } from "./errors.js";
 import { Fleet } from "./fleet.js";
 import { generateRequestId } from "./request-ids.js";
-import { computeSlot } from "./slots.js";
-import type { Memory, Operation, Recall, Request, Schemas, WriteResult } from "./types.js";
+import { computeSlot, findHashTag } from "./slots.js";
+import type { Memory, NamespacedMemory, Operation, Recall, Request, Schemas, WriteResult } from "./types.js";
 
 /** Nodes keep the result of a request id for 10 minutes, so retries must end before then. */
 const MAX_TIMEOUT_MS = 300_000;
+const DEFAULT_RESULT_COUNT = 10;
 const MAX_PAGE_SIZE = 1000;
 const MAX_REQUEST_BYTES = 4 << 20;
 
@@ -80,6 +82,16 @@ export class Client {
     return this.#sendRequest("search", request);
   }
 
+  /** Returns the memories with the highest `updated_at_ms` in the namespaces of all clusters that start with `prefix`. */
+  listPrefix(request: Omit<Request<"ListPrefixRequest">, "min_index">): Promise<NamespacedMemory[]> {
+    return this.#recallPrefix("list-prefix", request, request.limit, compareTimes);
+  }
+
+  /** Like `search` by vector, over the namespaces of all clusters that start with `prefix`. */
+  searchPrefix(request: Omit<Request<"SearchPrefixRequest">, "min_index">): Promise<NamespacedMemory[]> {
+    return this.#recallPrefix("search-prefix", request, request.k, compareScores);
+  }
+
   async countMemories(request: Request<"CountRequest">): Promise<number> {
     return (await this.#sendRequest<Schemas["Count"]>("count", request)).count;
   }
@@ -102,6 +114,23 @@ export class Client {
     this.#fleet.close();
   }
 
+  async #recallPrefix(
+    name: string,
+    request: { prefix: string },
+    limit: number | undefined,
+    compareRanks: (first: NamespacedMemory, second: NamespacedMemory) => number,
+  ): Promise<NamespacedMemory[]> {
+    const clusters = findHashTag(request.prefix) ? [undefined] : await this.#fleet.discoverClusters(request.prefix);
+    const recalls = await Promise.all(
+      clusters.map((cluster) => this.#sendRequest<Schemas["PrefixRecall"]>(name, request, cluster)),
+    );
+    // The sort is stable, so the ties of one namespace keep their order.
+    return recalls
+      .flatMap((recall) => recall.memories)
+      .sort((first, second) => compareRanks(first, second) || compareNamespaces(first, second))
+      .slice(0, limit ?? DEFAULT_RESULT_COUNT);
+  }
+
   #sendWrite(name: string, request: { request_id?: string }): Promise<WriteResult> {
     return this.#sendRequest(name, { ...request, request_id: request.request_id ?? generateRequestId() });
   }
@@ -111,6 +140,18 @@ export class Client {
     const requestId = request.request_id as string | undefined;
     return this.#fleet.executeCall({ path: `/v1/${name}`, body: encodeBody(request), slot, requestId, cluster });
   }
+}
+
+function compareTimes(first: NamespacedMemory, second: NamespacedMemory): number {
+  return second.updated_at_ms - first.updated_at_ms || second.version - first.version;
+}
+
+function compareScores(first: NamespacedMemory, second: NamespacedMemory): number {
+  return (second.score ?? 0) - (first.score ?? 0);
+}
+
+function compareNamespaces(first: NamespacedMemory, second: NamespacedMemory): number {
+  return Buffer.compare(Buffer.from(first.namespace), Buffer.from(second.namespace));
 }
 
 function encodeBody(request: Record<string, unknown>): string {
@@ -131,7 +172,16 @@ function convertFields(fields: Record<string, unknown>): Record<string, unknown>
       checkValue(value, name);
     }
   }
-  return ArrayBuffer.isView(fields.vector) ? { ...fields, vector: Array.from(fields.vector as Float32Array) } : fields;
+  const { vector } = fields;
+  // The node explains any other value.
+  const isNumeric = ArrayBuffer.isView(vector) || (Array.isArray(vector) && vector.every(Number.isFinite));
+  return isNumeric ? { ...fields, vector: encodeVector(vector as number[]) } : fields;
+}
+
+/** Returns the base64 of little-endian float32, which is a quarter of the decimal text and much faster to write. */
+function encodeVector(vector: ArrayLike<number>): string {
+  const bytes = Buffer.from(new Float32Array(vector).buffer);
+  return (endianness() === "LE" ? bytes : bytes.swap32()).toString("base64");
 }
 
 /** `JSON.stringify` would drop an undefined condition, which widens a filter, and turn NaN into null. */

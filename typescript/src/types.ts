@@ -6,6 +6,7 @@ export type Schemas = components["schemas"];
 export type ErrorCode = Schemas["ErrorCode"];
 export type Filter = Schemas["Filter"];
 export type Memory = Schemas["Memory"];
+export type NamespacedMemory = Schemas["PrefixRecall"]["memories"][number];
 export type Recall = Schemas["Recall"];
 export type WriteResult = Schemas["WriteResult"];
 export type Vector = readonly number[] | Float32Array | Float64Array;

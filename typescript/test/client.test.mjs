@@ -77,3 +77,17 @@ test("slots are those of the nodes", async () => {
   }
   assert.ok(redirectCount >= 2);
 });
+
+test("prefix recalls merge the namespaces of all clusters", async () => {
+  const prefix = `${randomUUID()}/`;
+  const names = Array.from({ length: 20 }, (_, index) => `${prefix}${10 + index}`);
+  for (const [index, namespace] of [...names, `{${prefix}}1`].entries()) {
+    const fields = { vector: createVector(1, index >> 1), updated_at_ms: 2e12 - index };
+    await client.remember({ namespace, id: "m", text: "", ...fields });
+  }
+  const listNames = (memories) => memories.map((memory) => memory.namespace);
+
+  assert.deepEqual(listNames(await client.searchPrefix({ prefix, vector: createVector(1), k: 7 })), names.slice(0, 7));
+  assert.deepEqual(listNames(await client.listPrefix({ prefix })), names.slice(0, 10));
+  assert.deepEqual(listNames(await client.listPrefix({ prefix: `{${prefix}}` })), [`{${prefix}}1`]);
+});

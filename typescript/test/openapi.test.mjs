@@ -21,7 +21,7 @@ const SAMPLES = {
   request_id: ["", 1],
   text: ["t", "", "x".repeat(65536), "x".repeat(65537), 1],
   tags: [["a"], createTags(64), createTags(65), [""], "a"],
-  vector: [vector, [], ["1"], "1"],
+  vector: [vector, [], ["1"], "1", Buffer.from(Float32Array.from(vector).buffer).toString("base64"), "no base64"],
   metadata: [{ a: [null] }, [], "a"],
   metadata_patch: [{ a: null }, [], "a"],
   ttl_ms: [600_000, 1, 0, 1.5],

@@ -6,7 +6,7 @@ from ._client import AsyncClient, Client
 from ._errors import ErrorCode, RequestError
 from ._filters import Filter, Range, TagFilter
 from ._request_ids import generate_request_id
-from ._results import Memory, Recall, WriteResult
+from ._results import Memory, NamespacedMemory, Recall, WriteResult
 
 __all__ = [
     "AsyncClient",
@@ -18,6 +18,7 @@ __all__ = [
     "Forget",
     "Memory",
     "Metadata",
+    "NamespacedMemory",
     "Range",
     "Recall",
     "Remember",

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from functools import partial, update_wrapper
 from typing import Any, Concatenate, ParamSpec, Self, cast, get_args
 
-from . import _bulk, _operations
+from . import _bulk, _operations, _prefixes
 from ._credentials import FilePath, read_credentials
 from ._executor import Executor
 from ._namespaces import MAX_PAGE_SIZE, NamespaceListing
@@ -69,10 +69,30 @@ def _create_async_method(
     return _copy_signature(create_plan, run_operation)
 
 
+def _create_blocking_fleet_method(
+    create_plan: Callable[Concatenate[Topology, P], Plan[T]],
+) -> Callable[Concatenate["Client", P], T]:
+    def run_operation(self: "Client", /, *arguments: P.args, **options: P.kwargs) -> T:
+        return self._executor.run_plan(create_plan(self._executor.discover_topology(), *arguments, **options))
+
+    return _copy_signature(create_plan, run_operation)
+
+
+def _create_async_fleet_method(
+    create_plan: Callable[Concatenate[Topology, P], Plan[T]],
+) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
+    async def run_operation(self: "AsyncClient", /, *arguments: P.args, **options: P.kwargs) -> T:
+        topology = await self._executor.discover_topology_async()
+        return await self._executor.run_plan_async(create_plan(topology, *arguments, **options))
+
+    return _copy_signature(create_plan, run_operation)
+
+
 def _copy_signature(create_plan: Callable[..., Any], method: T) -> T:
     """Make `help` and `inspect.signature` describe `method` by `create_plan`."""
     signature = inspect.signature(create_plan)
-    parameters = [inspect.Parameter("self", inspect.Parameter.POSITIONAL_ONLY), *signature.parameters.values()]
+    parameters = [inspect.Parameter("self", inspect.Parameter.POSITIONAL_ONLY)]
+    parameters += [parameter for parameter in signature.parameters.values() if parameter.annotation is not Topology]
     result_type = get_args(signature.return_annotation)[-1]
     vars(method)["__signature__"] = signature.replace(parameters=parameters, return_annotation=result_type)
     update_wrapper(cast(Any, method), create_plan)
@@ -98,6 +118,8 @@ class Client(BaseClient):
     search = _create_blocking_method(_operations.search)
     search_many = _create_blocking_method(_operations.search_many)
     count_memories = _create_blocking_method(_operations.count_memories)
+    list_prefix = _create_blocking_fleet_method(_prefixes.list_prefix)
+    search_prefix = _create_blocking_fleet_method(_prefixes.search_prefix)
 
     def _finish_initialization(self) -> None:
         self._executor.discover_topology()
@@ -114,7 +136,7 @@ class Client(BaseClient):
 
     def list_namespaces(self, prefix: str = "", *, page_size: int = MAX_PAGE_SIZE) -> Iterator[str]:
         """Iterate in order over the namespaces of all clusters that start with `prefix`. Each page is one recall."""
-        listing = NamespaceListing(self._executor.discover_topology().clusters, prefix, page_size)
+        listing = NamespaceListing(self._executor.discover_topology(), prefix, page_size)
         while names := self._executor.run_plan(listing.fetch_names()):
             yield from names
 
@@ -137,6 +159,8 @@ class AsyncClient(BaseClient):
     search = _create_async_method(_operations.search)
     search_many = _create_async_method(_operations.search_many)
     count_memories = _create_async_method(_operations.count_memories)
+    list_prefix = _create_async_fleet_method(_prefixes.list_prefix)
+    search_prefix = _create_async_fleet_method(_prefixes.search_prefix)
 
     async def __aenter__(self) -> Self:
         await self._executor.discover_topology_async()
@@ -154,7 +178,7 @@ class AsyncClient(BaseClient):
 
     async def list_namespaces(self, prefix: str = "", *, page_size: int = MAX_PAGE_SIZE) -> AsyncIterator[str]:
         """Iterate in order over the namespaces of all clusters that start with `prefix`. Each page is one recall."""
-        listing = NamespaceListing((await self._executor.discover_topology_async()).clusters, prefix, page_size)
+        listing = NamespaceListing(await self._executor.discover_topology_async(), prefix, page_size)
         while names := await self._executor.run_plan_async(listing.fetch_names()):
             for name in names:
                 yield name

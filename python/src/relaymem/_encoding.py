@@ -4,12 +4,13 @@ import json
 import struct
 import sys
 from array import array
+from base64 import b64encode
 from collections.abc import Iterable, Mapping
 from numbers import Integral, Real
 from typing import Any, SupportsIndex, TypeAlias
 from uuid import UUID
 
-from ._changes import Change, Update, Vector, check_collection_type, is_numeric_array, list_tags
+from ._changes import Change, Update, check_collection_type, is_numeric_array, list_tags
 from ._errors import ErrorCode, RequestError
 
 Arguments: TypeAlias = list[str | bytes | float]
@@ -139,19 +140,10 @@ def _format_operation(change: Change) -> bytes:
 
 def _format_field(name: str, value: Any) -> bytes:
     if name == "vector":
-        return _format_vector(value)
+        return b'"%b"' % b64encode(pack_vector(value))
     if name == "tags":
         value = list_tags(value)
     return format_json(_convert_integer(value) if name in _INTEGER_FIELDS else value)
-
-
-def _format_vector(vector: Vector) -> bytes:
-    """Nine digits identify a float32. `repr` needs 17, and three times as long."""
-    packed = pack_vector(vector)
-    text = (b"%.9g," * len(vector)) % struct.unpack(f"<{len(vector)}f", packed)
-    if b"n" in text:
-        raise ValueError("a component is nan or inf")
-    return b"[%b]" % text[:-1]
 
 
 def _convert_integer(value: Any) -> Any:

@@ -1,18 +1,28 @@
 """Lists the namespaces of all clusters in one order."""
 
-from collections.abc import Iterable
+import re
+
+from redis.crc import key_slot
 
 from ._encoding import encode_options
 from ._plans import Plan, Request, send_requests
-from ._routing import Cluster
+from ._routing import Cluster, Topology
 
 MAX_PAGE_SIZE = 1000
 
+_HASH_TAG = re.compile(r"[^{]*\{[^}]+\}")
+
+
+def has_hash_tag(prefix: str) -> bool:
+    """Return whether all namespaces that start with `prefix` have its slot."""
+    return _HASH_TAG.match(str(prefix)) is not None
+
 
 class NamespaceListing:
-    """Merges the pages of `clusters`. It holds at most one page of each."""
+    """Merges the pages of the clusters that can have a name with `prefix`. It holds at most one page of each."""
 
-    def __init__(self, clusters: Iterable[Cluster], prefix: str, page_size: int = MAX_PAGE_SIZE) -> None:
+    def __init__(self, topology: Topology, prefix: str, page_size: int = MAX_PAGE_SIZE) -> None:
+        clusters = [topology.get_cluster(key_slot(prefix.encode()))] if has_hash_tag(prefix) else topology.clusters
         self._prefix = prefix
         self._page_size = page_size
         self._cursors: dict[Cluster, str | None] = dict.fromkeys(clusters)

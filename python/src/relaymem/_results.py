@@ -45,6 +45,18 @@ class Recall:
     memories: list[Memory]
 
 
+@dataclass(slots=True)
+class NamespacedMemory:
+    """A result of a recall over a prefix. `memory` always has its timestamps."""
+
+    namespace: str
+    memory: Memory
+
+
+def decode_namespaced_memory(row: Any) -> NamespacedMemory:
+    return NamespacedMemory(row[-1].decode(), _decode_memory(row[:-1]))
+
+
 def decode_recall(reply: Any) -> Recall:
     index, cursor, rows = reply
     return Recall(index, cursor and cursor.decode(), list(map(_decode_memory, rows)))

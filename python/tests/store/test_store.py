@@ -16,6 +16,7 @@ from langgraph.store.base import InvalidNamespaceError, PutOp
 
 from relaymem import AsyncClient, Client
 from relaymem.langgraph import RelaymemStore
+from relaymem.langgraph._records import get_item, refresh_ttls
 from scenarios import INDEX, SEEDS, embed_texts, generate_batches, run_conversations, summarize_result
 from scripted_cluster import wait_until
 
@@ -123,6 +124,28 @@ def test_search_reaches_items_beyond_the_nearest_thousand(store):
     assert list_keys(store.search(NAMESPACE, query="tea", offset=1290, limit=20)) == expected_keys[1290:]
     assert list_keys(store.search(NAMESPACE, query="tea", filter={"title": expected_keys[-1]})) == expected_keys[-1:]
     assert len(set(list_keys(store.search(NAMESPACE, limit=2000)))) == 1300
+
+
+def test_newest_items_reach_beyond_the_first_thousand(store):
+    keys = [f"k{number}" for number in range(1200)]
+    for start in range(0, len(keys), 100):
+        store.batch([PutOp(NAMESPACE, key, {}) for key in keys[start : start + 100]])
+
+    assert set(list_keys(store.search(NAMESPACE, offset=1100, limit=200))) == set(keys[:100])
+
+
+def test_refresh_of_several_items_skips_one_that_has_changed(store, client, prefix):
+    for key in "abc":
+        store.put(NAMESPACE, key, {}, ttl=10)
+    [name] = client.list_namespaces(prefix)
+    executor = vars(client)["_executor"]
+    records = [executor.run_plan(get_item(name, key)) for key in "abc"]
+    store.put(NAMESPACE, "b", {}, ttl=None)
+
+    executor.run_plan(refresh_ttls(records))
+
+    assert [client.get(name, record.key).version > record.version for record in records] == [True] * 3
+    assert client.get(name, "b", with_all_fields=True).expires_at_ms is None
 
 
 def test_search_covers_more_namespaces_than_one_page(store):

@@ -7,7 +7,6 @@ from typing import TypeAlias
 from urllib.parse import unquote
 
 from langgraph.store.base import InvalidNamespaceError, ListNamespacesOp, MatchCondition
-from redis.crc import key_slot
 
 from .._namespaces import MAX_PAGE_SIZE, NamespaceListing
 from .._plans import Plan
@@ -47,16 +46,8 @@ class Layout:
         return name
 
     def decode_name(self, name: str) -> Labels:
-        return tuple(map(unquote, name[len(self.prefix) + 1 :].replace("}", "").split(".")[:-1]))
-
-    def create_listing(
-        self, topology: Topology, labels: Sequence[str], page_size: int = MAX_PAGE_SIZE
-    ) -> NamespaceListing:
-        """Return a listing of the namespace `labels` and its descendants."""
-        name = self.encode_name(labels)
-        if len(labels) < self.partition_depth:
-            return NamespaceListing(topology.clusters, name, page_size)
-        return NamespaceListing([topology.get_cluster(key_slot(name.encode()))], name, page_size)
+        labels = name[len(self.prefix) + 1 :].replace("}", "").split(".")[:-1]
+        return tuple(map(unquote, labels) if "%" in name else labels)
 
 
 def list_namespaces(layout: Layout, topology: Topology, operation: ListNamespacesOp) -> Plan[list[Labels]]:
@@ -70,11 +61,11 @@ def list_namespaces(layout: Layout, topology: Topology, operation: ListNamespace
         tuple(path) == fixed_labels and match_type == "prefix" for match_type, path in conditions
     )
     page_size = min(end_index, MAX_PAGE_SIZE) if is_each_name_a_result else MAX_PAGE_SIZE
-    listing = layout.create_listing(topology, fixed_labels, page_size)
+    listing = NamespaceListing(topology, layout.encode_name(fixed_labels), page_size)
     namespaces: dict[Labels, None] = {}
     while len(namespaces) < end_index and (names := (yield from listing.fetch_names())):
         for labels in map(layout.decode_name, names):
-            if all(_matches_condition(labels, condition) for condition in conditions):
+            if is_each_name_a_result or all(_matches_condition(labels, condition) for condition in conditions):
                 namespaces[labels[: operation.max_depth]] = None
                 if len(namespaces) == end_index:
                     break

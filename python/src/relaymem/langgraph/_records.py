@@ -22,7 +22,7 @@ from .._changes import Change, Forget, Remember, Update, Vector
 from .._encoding import format_json
 from .._errors import ErrorCode, RequestError
 from .._operations import write_batch
-from .._plans import Plan, Request, send_request, send_requests
+from .._plans import Plan, Request, gather_plans, send_request, send_requests
 from .._results import decode_metadata
 
 PART_TAG = "part"
@@ -38,11 +38,11 @@ _EPOCH = datetime.fromtimestamp(0, UTC)
 
 
 class Record:
-    """A row of a recall with `FULL`."""
+    """A row of a recall, with its timestamps."""
 
     def __init__(self, name: str, row: list[Any]) -> None:
         record_id, self.version, self._chunk, tags, metadata, score, self._vector, *times = row
-        self.created_at_ms, self.updated_at_ms, self._expires_at_ms = times
+        self.created_at_ms, self.updated_at_ms, _ = times
         self._tags: list[str] = [tag.decode() for tag in tags]
         fields = decode_metadata(metadata.decode())
         self.name = name
@@ -64,9 +64,8 @@ class Record:
         return _EPOCH + timedelta(milliseconds=self.updated_at_ms)
 
     @property
-    def written_at_ms(self) -> int:
-        """The time of `version`, which is that of the put or of the last TTL refresh."""
-        return int(self.updated_at_ms if self.put_version == self.version else self._expires_at_ms - self._ttl_ms)
+    def is_whole_item(self) -> bool:
+        return self.value is not None and not self.is_part
 
     @property
     def vector(self) -> Sequence[float]:
@@ -74,26 +73,21 @@ class Record:
 
     def load_item(self) -> Plan["Record | None"]:
         """Return record 0 with the whole value and this record's score, or None if the item has been deleted."""
-        if self.value is not None and not self.is_part:
+        if self.is_whole_item:
             return self
         record = yield from get_item(self.name, self.key)
         if record is not None:
             record.score = self.score
         return record
 
-    def refresh_ttl(self) -> Plan[None]:
-        """Restart the TTL of the item of this record 0, unless a concurrent write has replaced or refreshed it."""
+    def list_refresh_changes(self) -> list[Update]:
+        """Return the updates that restart the TTL of the item of this record 0, if it has one and is unchanged."""
         if self._ttl_ms is None:
-            return
+            return []
         times: dict[str, Any] = {"ttl_ms": self._ttl_ms, "updated_at_ms": self.updated_at_ms}
-        tags = {*self._tags, f"{_ORDER_TAG_PREFIX}{self.put_version}"}
+        tags = [*self._tags, f"{_ORDER_TAG_PREFIX}{self.version}"] if self.put_version == self.version else None
         changes = [Update(_create_id(self.key, 0), tags=tags, if_version=self.version, **times)]
-        changes += [Update(_create_id(self.key, index), **times) for index in range(1, self._record_count)]
-        try:
-            yield from write_batch(self.name, changes)
-        except RequestError as error:
-            if error.code not in (ErrorCode.VERSION_MISMATCH, ErrorCode.NOT_FOUND):
-                raise
+        return changes + [Update(_create_id(self.key, index), **times) for index in range(1, self._record_count)]
 
     def join_chunks(self) -> Plan[bool]:
         """Set `value` from the chunks of all records. Return False if the item has changed since this record 0."""
@@ -114,6 +108,29 @@ def get_item(name: str, key: str) -> Plan[Record | None]:
         if record is None or record.value is not None or (yield from record.join_chunks()):
             return record
     raise RequestError(ErrorCode.OVERLOADED, f"the item {key!r} changed during {_MAX_READ_ATTEMPT_COUNT} reads")
+
+
+def refresh_ttls(records: list[Record]) -> Plan[None]:
+    """Restart the TTLs of the items, except those that a concurrent write has replaced or refreshed."""
+    items_by_name: dict[str, list[list[Update]]] = {}
+    for record in records:
+        if changes := record.list_refresh_changes():
+            items_by_name.setdefault(record.name, []).append(changes)
+    yield from gather_plans(_update_items(name, items) for name, items in items_by_name.items())
+
+
+def _update_items(name: str, items: list[list[Update]]) -> Plan[None]:
+    """Try one batch for all items. One changed item fails it, and each then gets its own."""
+    changes = [change for item in items for change in item]
+    if len(changes) <= _MAX_BATCH_LENGTH:
+        try:
+            yield from write_batch(name, changes)
+            return
+        except RequestError as error:
+            if error.code not in (ErrorCode.VERSION_MISMATCH, ErrorCode.NOT_FOUND):
+                raise
+    if len(items) > 1:
+        yield from gather_plans(_update_items(name, [item]) for item in items)
 
 
 def put_item(name: str, operation: PutOp, vectors: list[Vector]) -> Plan[None]:

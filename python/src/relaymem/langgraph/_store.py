@@ -25,8 +25,8 @@ from .._client import AsyncClient, Client
 from .._plans import Plan, gather_plans
 from ._conditions import matches_conditions, parse_conditions
 from ._layout import Layout, list_namespaces
-from ._records import Record, get_item, put_item
-from ._search import ItemSearch, NearestSearch, NewestSearch
+from ._records import Record, get_item, put_item, refresh_ttls
+from ._search import ItemSearch
 
 
 class RelaymemStore(BaseStore):
@@ -120,26 +120,22 @@ class RelaymemStore(BaseStore):
         if record is None:
             return None
         if operation.refresh_ttl:
-            yield from record.refresh_ttl()
+            yield from refresh_ttls([record])
         return Item(**_get_item_fields(record), namespace=operation.namespace)
 
     def _plan_search(self, operation: SearchOp, vector: Vector | None) -> Plan[list[SearchItem]]:
         labels, conditions = operation.namespace_prefix, parse_conditions(operation.filter)
         if operation.limit == 0:
             return []
-        count = operation.offset + operation.limit
-        search: ItemSearch = (
-            NewestSearch(conditions, count)
-            if vector is None
-            else NearestSearch(conditions, count, vector, len(self._fields))
-        )
-        listing = self._layout.create_listing(self._executor.discover_topology(), labels)
-        matches = yield from search.find_records(self._layout.encode_name(labels) if labels else None, listing)
-        loaded = yield from gather_plans(record.load_item() for record in matches[operation.offset :])
-        # A concurrent put may have replaced a value that had to be loaded.
-        records = [record for record in loaded if record and matches_conditions(record.value, conditions)]
+        search = ItemSearch(conditions, operation.offset + operation.limit, vector)
+        topology, prefix = self._executor.discover_topology(), self._layout.encode_name(labels)
+        records = (yield from search.find_records(topology, prefix, len(self._fields)))[operation.offset :]
+        if not all(record.is_whole_item for record in records):
+            loaded = yield from gather_plans(record.load_item() for record in records)
+            # A concurrent put may have replaced a value that had to be loaded.
+            records = [record for record in loaded if record and matches_conditions(record.value, conditions)]
         if operation.refresh_ttl:
-            yield from gather_plans(record.refresh_ttl() for record in records)
+            yield from refresh_ttls(records)
         return [
             SearchItem(self._layout.decode_name(record.name), **_get_item_fields(record), score=record.score)
             for record in records

@@ -22,6 +22,12 @@ public final class HashSlots {
         return crc & (SLOT_COUNT - 1);
     }
 
+    /** Returns whether {@code prefix} has a whole hash tag, so that all names that start with it have its slot. */
+    public static boolean hasHashTag(byte[] prefix) {
+        int tagStart = findByte(prefix, '{', 0) + 1;
+        return tagStart > 0 && findByte(prefix, '}', tagStart) > tagStart;
+    }
+
     private static int findByte(byte[] bytes, char value, int start) {
         for (int index = start; index < bytes.length; index++) {
             if (bytes[index] == value) {

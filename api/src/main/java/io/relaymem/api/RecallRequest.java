@@ -4,7 +4,7 @@ import io.relaymem.api.filter.Filter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A read of one namespace, or of a cluster's namespace names. */
+/** A read of one namespace, or of a cluster's namespaces with a prefix. */
 public sealed interface RecallRequest extends Request {
     /** The {@code minIndex} of a linearizable recall. */
     long LINEARIZABLE = -1;
@@ -92,12 +92,32 @@ public sealed interface RecallRequest extends Request {
     record Count(
             byte[] namespace, List<byte[]> tags, @Nullable Filter filter, long minIndex) implements RecallRequest {}
 
-    /** The names of one cluster's namespaces that start with {@code prefix} and sort bytewise after {@code cursor}. */
-    record ListNamespaces(byte[] prefix, int limit, byte @Nullable [] cursor, long minIndex) implements RecallRequest {
-        /** Returns the prefix, which stands for the namespaces in admission and authorization. It has no slot. */
+    /** A recall of the namespaces whose names start with {@code prefix}. */
+    sealed interface OverPrefix extends RecallRequest {
+        byte[] prefix();
+
+        /** Returns the prefix, which stands for the namespaces in admission and authorization. */
         @Override
-        public byte[] namespace() {
-            return prefix;
+        default byte[] namespace() {
+            return prefix();
         }
     }
+
+    /** The names of one cluster's namespaces that start with {@code prefix} and sort bytewise after {@code cursor}. */
+    record ListNamespaces(byte[] prefix, int limit, byte @Nullable [] cursor, long minIndex) implements OverPrefix {}
+
+    /**
+     * The best {@code limit} memories of one cluster's namespaces that start with {@code prefix}: the most similar to
+     * {@code vector}, or without one those with the highest {@code updated_at_ms}.
+     */
+    record AcrossNamespaces(
+            byte[] prefix,
+            float @Nullable [] vector,
+            int limit,
+            List<byte[]> tags,
+            @Nullable Filter filter,
+            double minScore,
+            long minIndex,
+            boolean withVector)
+            implements OverPrefix {}
 }

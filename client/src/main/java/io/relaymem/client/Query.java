@@ -161,6 +161,14 @@ public final class Query {
         };
     }
 
+    RecallRequest.AcrossNamespaces toPrefixRequest(byte[] prefix) {
+        Arguments.requireValid(
+                kind != Kind.GET && text == null && cursor == null && minIndex == RecallRequest.LINEARIZABLE,
+                "query must be a list or a search by vector, without a cursor or a minIndex");
+        return new RecallRequest.AcrossNamespaces(
+                prefix, kind == Kind.LIST ? null : vector, limit, tags, filter, minScore, minIndex, allFields);
+    }
+
     RecallRequest toCountRequest(byte[] namespace) {
         Arguments.requireValid(kind == Kind.LIST && cursor == null, "query must be a list without a cursor");
         return new RecallRequest.Count(namespace, tags, filter, minIndex);

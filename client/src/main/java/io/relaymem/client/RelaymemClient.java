@@ -178,6 +178,27 @@ public final class RelaymemClient implements AutoCloseable {
                                 : page);
     }
 
+    /**
+     * Runs a search or a list over the namespaces of all clusters that start with {@code prefix}. Each namespace is read
+     * linearizably, at an index of its own. A list returns the highest {@link Memory#updatedAt} first.
+     */
+    public List<NamespacedMemory> recallPrefix(String prefix, Query query) {
+        return waitForResult(() -> recallPrefixAsync(prefix, query));
+    }
+
+    public CompletableFuture<List<NamespacedMemory>> recallPrefixAsync(String prefix, Query query) {
+        RecallRequest.AcrossNamespaces request = query.toPrefixRequest(Utf8.encodeText("prefix", prefix));
+        List<CompletableFuture<PrefixRecall>> answers = request.hasSlot()
+                ? List.of(submitRequest(request, PrefixRecall.class))
+                : clusters.stream()
+                        .map(cluster -> submitRequest(
+                                request, cluster.slots().getFirst().first(), PrefixRecall.class))
+                        .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> PrefixRecall.mergeAnswers(
+                        answers.stream().map(CompletableFuture::join).toList(), request));
+    }
+
     /** Counts the memories on all pages of the list {@code query}. */
     public Count count(String namespace, Query query) {
         return waitForResult(() -> countAsync(namespace, query));

@@ -4,6 +4,7 @@ import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.Tags;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A flyweight over one stored memory, valid during {@link RecallSink#onMemory}. All getters that return a {@link
@@ -11,6 +12,7 @@ import java.util.Objects;
  */
 public final class MemoryView {
     private final ByteView bytes = new ByteView();
+    private byte @Nullable [] namespace;
     private long record;
     private double score;
     private long wallOffsetMs;
@@ -18,6 +20,11 @@ public final class MemoryView {
     private int currentTagIndex;
 
     MemoryView() {}
+
+    /** Returns the name of the namespace in a recall across namespaces, and otherwise null. */
+    public byte @Nullable [] getNamespace() {
+        return namespace;
+    }
 
     public ByteView getId() {
         return bytes.setRange(MemoryRecord.getIdAddress(record), MemoryRecord.getIdLength(record));
@@ -108,6 +115,18 @@ public final class MemoryView {
         record = recordAddress;
         score = recordScore;
         currentTagIndex = Integer.MAX_VALUE;
+    }
+
+    long getRecord() {
+        return record;
+    }
+
+    void setNamespace(byte[] name) {
+        namespace = name;
+    }
+
+    long getWallOffsetMs() {
+        return wallOffsetMs;
     }
 
     void setWallOffsetMs(long offsetMs) {

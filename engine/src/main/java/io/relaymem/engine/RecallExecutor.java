@@ -94,6 +94,9 @@ final class RecallExecutor {
             }
             return !isInline;
         }
+        if (request instanceof RecallRequest.AcrossNamespaces across) {
+            return new PrefixRecall(this, partitions, across, isInline, overdueTimeMs, sink).tryExecute();
+        }
         for (int waitCount = 0;
                 !tryScanNamespace(partitions, request, slot, isInline, overdueTimeMs, sink);
                 waitCount++) {
@@ -126,7 +129,9 @@ final class RecallExecutor {
             RecallSink sink) {
         EngineState state = partitions.getState();
         MemoryStore memories = state.getStores().get(EngineState.getPartition(slot));
-        Scan scan = beginScan(state, memories, request, sink);
+        Scan scan = sink instanceof PrefixRecall across && request instanceof RecallRequest.ListByTags
+                ? across.beginListScan(memories)
+                : beginScan(state, memories, request, sink);
         isRestarting = false;
         long nameHash = memories.getNamespaces().hashName(request.namespace());
         Shard shard = memories.getNamespaces().getShardByHash(nameHash);
@@ -152,7 +157,7 @@ final class RecallExecutor {
                 scan.setExpiryTimeMs(memories.getExpiryTimeMs(namespace));
             }
             isComplete = namespace == NULL || scan.runStep(namespace, index);
-            if (isComplete && !scan.hasDeferredRecords() && isSmall(scan.getResults())) {
+            if (isComplete && !scan.hasDeferredRecords() && canEmitUnderLock(scan.getResults(), sink)) {
                 verifyResults(state, scan);
                 emitResults(scan, index, sink);
                 return true;
@@ -175,7 +180,9 @@ final class RecallExecutor {
             return true;
         } finally {
             scan.releaseResources();
-            memories.releasePin(pin);
+            if (!(sink instanceof PrefixRecall across && across.adoptPin(pin))) {
+                memories.releasePin(pin);
+            }
         }
     }
 
@@ -203,7 +210,7 @@ final class RecallExecutor {
             case RecallRequest.Get get -> getScan.begin(get, memories);
             case RecallRequest.ListByTags list -> listScan.begin(list, memories);
             case RecallRequest.Count count -> new CountScan(count, memories);
-            case RecallRequest.ListNamespaces _ -> throw new IllegalArgumentException("request has no namespace");
+            case RecallRequest.OverPrefix _ -> throw new IllegalArgumentException("request has no namespace");
             case RecallRequest.Search search -> {
                 // The scan reads this many components from native memory, so it cannot rely on the caller's check.
                 if (search.vector().length != state.getDimension() && (search.hasVector() || search.query() == null)) {
@@ -260,7 +267,7 @@ final class RecallExecutor {
         scan.mergeRemovedRecords(removedRecords);
     }
 
-    private static void requireOpen(MemoryStore memories) {
+    static void requireOpen(MemoryStore memories) {
         if (memories.isClosed()) {
             throw new RequestException(ErrorCode.RECOVERING, "this node is loading a snapshot or stopping");
         }
@@ -272,11 +279,16 @@ final class RecallExecutor {
                 "a memory is past its expires_at_ms, but this node has not yet applied its expiry");
     }
 
-    private static void requireMinIndex(long index, long minIndex) {
+    static void requireMinIndex(long index, long minIndex) {
         if (index < minIndex) {
             throw new RequestException(
                     ErrorCode.REPLICA_BEHIND, "min_index is " + minIndex + ", but this node has applied only " + index);
         }
+    }
+
+    /** A {@link PrefixRecall} keeps the records that it receives, which needs a pin. */
+    private static boolean canEmitUnderLock(LongArrayList records, RecallSink sink) {
+        return sink instanceof PrefixRecall ? records.isEmpty() : isSmall(records);
     }
 
     private static boolean isSmall(LongArrayList records) {

@@ -11,6 +11,11 @@ public interface RecallSink {
     /** {@code cursor} is ASCII, and null unless a list has another page. */
     void onHeader(long index, byte @Nullable [] cursor, int memoryCount);
 
+    /** Replaces {@link #onHeader} in a recall across namespaces, whose memories have {@link MemoryView#getNamespace}. */
+    default void onPrefixHeader(long index, int memoryCount) {
+        onHeader(index, null, memoryCount);
+    }
+
     void onMemory(MemoryView memory);
 
     /** Receives the whole result of a count. */

@@ -11,6 +11,7 @@ import java.util.List;
 class RecallResult implements RecallSink {
     final List<StoredMemory> memories = new ArrayList<>();
     final List<Double> scores = new ArrayList<>();
+    final List<String> memoryNamespaces = new ArrayList<>();
     long index;
     byte[] cursor;
     long matchCount = -1;
@@ -50,6 +51,9 @@ class RecallResult implements RecallSink {
     @Override
     public void onMemory(MemoryView memory) {
         memories.add(StoredMemory.copyOf(memory));
+        if (memory.getNamespace() != null) {
+            memoryNamespaces.add(Requests.toText(memory.getNamespace()));
+        }
         if (memory.hasScore()) {
             scores.add(memory.getScore());
         }

@@ -36,6 +36,7 @@ final class ReferenceRecalls {
                         .isEqualTo(filterByTags(ReferenceFilter.applyFilter(memories, count.filter()), count.tags())
                                 .count());
             case RecallRequest.ListNamespaces listing -> checkNamespaces(namespaces, listing, actual);
+            case RecallRequest.AcrossNamespaces across -> checkAcrossNamespaces(namespaces, across, actual);
             case RecallRequest.Search search -> {
                 List<ScoredMemory> expected = search.query() == null
                         ? searchMemories(ReferenceFilter.applyFilter(memories, search.filter()), search)
@@ -46,6 +47,37 @@ final class ReferenceRecalls {
                         .isEqualTo(expected.stream().map(ScoredMemory::score).toList());
             }
         }
+    }
+
+    private static void checkAcrossNamespaces(
+            Map<String, Map<String, StoredMemory>> namespaces,
+            RecallRequest.AcrossNamespaces request,
+            RecallResult actual) {
+        record Row(String namespace, StoredMemory memory, double score) {}
+        boolean isSearch = request.vector() != null;
+        Comparator<Row> rank = isSearch
+                ? Comparator.comparingDouble(Row::score)
+                : Comparator.<Row>comparingLong(row -> row.memory().updatedAtMs())
+                        .thenComparingLong(row -> row.memory().version());
+        List<Row> expected = namespaces.keySet().stream()
+                .filter(name -> name.startsWith(toText(request.prefix())))
+                .flatMap(name -> filterByTags(
+                                ReferenceFilter.applyFilter(namespaces.get(name), request.filter()), request.tags())
+                        .filter(memory -> !isSearch || !memory.vector().isEmpty())
+                        .map(memory ->
+                                new Row(name, memory, isSearch ? computeScore(request.vector(), memory.vector()) : 0)))
+                .filter(row -> !isSearch || row.score() >= request.minScore())
+                .sorted(rank.reversed()
+                        .thenComparing(Row::namespace, StoredMemory.BYTEWISE)
+                        .thenComparing(row -> row.memory().id(), StoredMemory.BYTEWISE))
+                .limit(request.limit())
+                .toList();
+        assertThat(actual.memories).isEqualTo(expected.stream().map(Row::memory).toList());
+        assertThat(actual.memoryNamespaces)
+                .isEqualTo(expected.stream().map(Row::namespace).toList());
+        assertThat(actual.scores)
+                .isEqualTo(
+                        expected.stream().filter(_ -> isSearch).map(Row::score).toList());
     }
 
     private static void checkNamespaces(

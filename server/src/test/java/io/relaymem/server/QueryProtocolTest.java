@@ -151,6 +151,37 @@ class QueryProtocolTest extends SingleNodeTestBase {
                 .isEmpty();
     }
 
+    @Test
+    void prefixRecallsReturnTheNamespaceAndTheTimesOfEachMemory() throws IOException {
+        JsonNode found = postFields("search-prefix", "'prefix':'','vector':[0,1],'k':2,'with_vector':true");
+        Object newest = resp.callInline("MEM.LISTPREFIX team/ LIMIT 2");
+        Object nearest = resp.callInline("MEM.SEARCHPREFIX u VALUES 2 1 0 TAG b MINSCORE 0.9");
+
+        assertThat(found.findValuesAsText("id")).containsExactly("m3", "m2");
+        assertThat(found.findValuesAsText("namespace")).containsExactly("u", "u");
+        assertThat(found.at("/memories/0/vector")).hasSize(2);
+        assertThat(getElement(newest, 2, 0, 10)).isEqualTo("team/a");
+        assertThat(getElement(newest, 2, 1, 10)).isEqualTo("team/😀");
+        assertThat(extractIds(nearest)).containsExactly("m1");
+        assertThat(getElement(nearest, 2, 0, 6)).isEqualTo("$-1");
+        assertThat(resp.callInline("MEM.LISTPREFIX")).asString().contains("prefix is required");
+    }
+
+    @Test
+    void base64VectorEqualsItsNumbers() throws IOException {
+        String fields = "'namespace':'u','vector':";
+
+        assertThat(postFields("search", fields + "'AAAAAAAAgD8='").get("memories"))
+                .isEqualTo(postFields("search", fields + "[0,1]").get("memories"));
+        assertThat(http.postJson("/v1/search", "{" + fields + "'AAAAAAAAgD8AAAAA'}")
+                        .body())
+                .contains("2 dimensions (8 bytes of float32), got 12 bytes");
+        assertThat(http.postJson("/v1/search", "{" + fields + "'[0,1]'}").body())
+                .contains("an array of numbers, or the base64");
+        assertThat(http.postJson("/v1/search", "{" + fields + "'AAAAAAAAwH8='}").body())
+                .contains("vector[1]");
+    }
+
     private static void rememberFields(String namespace, String id, String fields) throws IOException {
         postFields(
                 "remember",

@@ -9,8 +9,11 @@ import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.filter.Filter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -23,6 +26,8 @@ import java.util.stream.Collectors;
 public final class JsonRequestParser {
     private static final Map<String, Field> FIELDS =
             Arrays.stream(Field.values()).collect(Collectors.toUnmodifiableMap(Field::getJsonName, field -> field));
+
+    private static final String VECTOR_TYPES = "an array of numbers, or the base64 of little-endian float32";
 
     private final JsonReader reader;
     private final JsonParser parser;
@@ -136,10 +141,28 @@ public final class JsonRequestParser {
     }
 
     private void readVector(RequestBuilder builder) throws IOException {
-        reader.requireType(parser.isExpectedStartArrayToken(), "vector", "an array of numbers");
         float[] components = new float[builder.getDimension()];
-        builder.checkVectorLength(reader.tryReadVector(components) ? components.length : readComponents(components));
+        if (parser.hasToken(JsonToken.VALUE_STRING)) {
+            byte[] bytes = decodeBase64(parser.getText());
+            builder.checkVectorByteCount(bytes.length);
+            ByteBuffer.wrap(bytes)
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .asFloatBuffer()
+                    .get(components);
+        } else {
+            reader.requireType(parser.isExpectedStartArrayToken(), "vector", VECTOR_TYPES);
+            builder.checkVectorLength(
+                    reader.tryReadVector(components) ? components.length : readComponents(components));
+        }
         builder.setVector(components);
+    }
+
+    private byte[] decodeBase64(String text) throws IOException {
+        try {
+            return Base64.getDecoder().decode(text);
+        } catch (IllegalArgumentException malformed) {
+            throw RequestErrors.createMismatch("vector", VECTOR_TYPES, reader.describeValue());
+        }
     }
 
     /** Returns the length of the current array, and stores as many of its elements as {@code components} holds. */

@@ -117,6 +117,14 @@ public final class RequestBuilder {
         }
     }
 
+    /** Checks the length of a vector of little-endian float32 components. */
+    public void checkVectorByteCount(int byteCount) {
+        if (byteCount != dimension * Float.BYTES) {
+            throw RequestErrors.createInvalid("vector must have %d dimensions (%d bytes of float32), got %d bytes"
+                    .formatted(dimension, dimension * Float.BYTES, byteCount));
+        }
+    }
+
     public void setVector(float[] components) {
         markGiven(Field.VECTOR);
         checkVectorLength(components.length);
@@ -196,6 +204,9 @@ public final class RequestBuilder {
             case NAMESPACES ->
                 new RecallRequest.ListNamespaces(
                         prefix, resultCount, cursor == null ? null : checkName("cursor", cursor), minIndex);
+            case LIST_PREFIX, SEARCH_PREFIX ->
+                new RecallRequest.AcrossNamespaces(
+                        prefix, vector, resultCount, requiredTags, filter, minScore, minIndex, withVector);
         };
     }
 

@@ -25,6 +25,7 @@ import static io.relaymem.api.parse.Field.VECTOR;
 import static io.relaymem.api.parse.Field.WITH_VECTOR;
 import static io.relaymem.api.parse.Field.combineMasks;
 
+import io.relaymem.api.HashSlots;
 import java.util.Locale;
 
 /** The data requests, each with its required and its optional fields. */
@@ -42,7 +43,9 @@ public enum RequestKind {
     LIST(combineMasks(NAMESPACE), combineMasks(TAGS, FILTER, LIMIT, CURSOR, MIN_INDEX, WITH_VECTOR)),
     SEARCH(combineMasks(NAMESPACE), combineMasks(QUERY, VECTOR, TAGS, FILTER, K, MIN_SCORE, MIN_INDEX, WITH_VECTOR)),
     COUNT(combineMasks(NAMESPACE), combineMasks(TAGS, FILTER, MIN_INDEX)),
-    NAMESPACES(combineMasks(), combineMasks(PREFIX, LIMIT, CURSOR, MIN_INDEX));
+    NAMESPACES(combineMasks(), combineMasks(PREFIX, LIMIT, CURSOR, MIN_INDEX)),
+    LIST_PREFIX(combineMasks(PREFIX), combineMasks(TAGS, FILTER, LIMIT, MIN_INDEX, WITH_VECTOR)),
+    SEARCH_PREFIX(combineMasks(PREFIX, VECTOR), combineMasks(TAGS, FILTER, K, MIN_SCORE, MIN_INDEX, WITH_VECTOR));
 
     private final String label = name().toLowerCase(Locale.ROOT).replace('_', '-');
     private final int requiredMask;
@@ -60,6 +63,16 @@ public enum RequestKind {
 
     public boolean isWrite() {
         return requiresField(REQUEST_ID);
+    }
+
+    /** Returns whether the request reads the namespaces with a prefix, instead of one namespace. */
+    public boolean hasPrefix() {
+        return acceptsField(PREFIX);
+    }
+
+    /** Returns {@link io.relaymem.api.Request#hasSlot} for the request with this namespace or prefix. */
+    public boolean hasSlot(byte[] namespace) {
+        return !hasPrefix() || (this != NAMESPACES && HashSlots.hasHashTag(namespace));
     }
 
     public boolean requiresField(Field field) {

@@ -112,6 +112,8 @@ final class HttpProtocol implements Protocol {
                 putFilter(json, count.filter());
                 yield "count";
             }
+            case RecallRequest.AcrossNamespaces _ ->
+                throw new IllegalArgumentException("no workload recalls across namespaces");
             case RecallRequest.ListNamespaces listing -> {
                 json.put("limit", listing.limit());
                 yield "namespaces";

@@ -99,9 +99,8 @@ final class Call {
         }
         // A node may refuse a whole probe for one invalid namespace.
         int nameLength = recall.namespace().length;
-        boolean hasValidNamespace = nameLength > 0
-                && nameLength <= Limits.MAX_NAME_BYTES
-                && !(recall instanceof RecallRequest.ListNamespaces);
+        boolean hasValidNamespace =
+                nameLength > 0 && nameLength <= Limits.MAX_NAME_BYTES && !(recall instanceof RecallRequest.OverPrefix);
         return probes && hasValidNamespace ? RecallPath.CONFIRMED : RecallPath.BARRIER;
     }
 
@@ -113,8 +112,10 @@ final class Call {
         if (!scan || !(request instanceof RecallRequest recall)) {
             return Optional.empty();
         }
-        Request get = new RecallRequest.Get(
-                recall.namespace(), LIVENESS_CHECK_ID, recall.minIndex(), /* withVector= */ false);
+        Request get = recall.hasSlot()
+                ? new RecallRequest.Get(
+                        recall.namespace(), LIVENESS_CHECK_ID, recall.minIndex(), /* withVector= */ false)
+                : new RecallRequest.ListNamespaces(recall.namespace(), 1, /* cursor= */ null, recall.minIndex());
         Call check = new Call(get, routingSlot, quota, callback, deadlineNanos, /* probes= */ false);
         check.finished = true;
         return Optional.of(check);
@@ -123,7 +124,7 @@ final class Call {
     /** Returns whether this recall may have to examine each memory of its namespace. */
     boolean isExhaustive() {
         return switch (request) {
-            case RecallRequest.Count _ -> true;
+            case RecallRequest.Count _, RecallRequest.AcrossNamespaces _ -> true;
             case RecallRequest.ListByTags list -> list.filter() != null;
             case RecallRequest.Search search -> search.filter() != null;
             default -> false;

@@ -5,7 +5,6 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoop;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.HashSlots;
-import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.core.ClusterLayout.SlotRange;
@@ -176,9 +175,8 @@ public final class ClientCore {
     }
 
     private void routeCall(Call call) {
-        ClusterRouter router = call.request instanceof RecallRequest.ListNamespaces
-                ? findListedOwner(call.routingSlot)
-                : routersBySlot[call.routingSlot];
+        ClusterRouter router =
+                call.request.hasSlot() ? routersBySlot[call.routingSlot] : findListedOwner(call.routingSlot);
         if (!router.active) {
             activeRouters.add(router);
             router.active = true;

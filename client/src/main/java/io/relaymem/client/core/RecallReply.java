@@ -218,7 +218,7 @@ public final class RecallReply {
         return matchCount;
     }
 
-    /** Returns the answer to a namespace listing. */
+    /** Returns the answer to a namespace listing, or the namespace of each memory of a recall across namespaces. */
     public List<String> copyNamespaces() {
         return List.copyOf(namespaces);
     }

@@ -27,6 +27,8 @@ final class RespEncoder {
     private static final byte[] LIST = encodeAscii("MEM.LIST");
     private static final byte[] SEARCH = encodeAscii("MEM.SEARCH");
     private static final byte[] COUNT = encodeAscii("MEM.COUNT");
+    private static final byte[] LIST_PREFIX = encodeAscii("MEM.LISTPREFIX");
+    private static final byte[] SEARCH_PREFIX = encodeAscii("MEM.SEARCHPREFIX");
     private static final byte[] NAMESPACES = encodeAscii("MEM.NAMESPACES");
     private static final byte[] PROBE = encodeAscii("MEM.PROBE");
     private static final byte[] PROBED = encodeAscii("MEM.PROBED");
@@ -150,9 +152,7 @@ final class RespEncoder {
                 addTags(search.tags());
                 addFilter(search.filter());
                 addInteger(K, search.k(), Limits.DEFAULT_RESULT_COUNT);
-                if (search.minScore() != Double.NEGATIVE_INFINITY) {
-                    addPair(MIN_SCORE, encodeAscii(Double.toString(search.minScore())));
-                }
+                addMinScore(search.minScore());
                 addPair(QUERY, search.query());
                 vector = search.hasVector() || search.query() == null ? search.vector() : null;
             }
@@ -160,6 +160,14 @@ final class RespEncoder {
                 addPair(COUNT, count.namespace());
                 addTags(count.tags());
                 addFilter(count.filter());
+            }
+            case RecallRequest.AcrossNamespaces across -> {
+                vector = across.vector();
+                addPair(vector == null ? LIST_PREFIX : SEARCH_PREFIX, across.prefix());
+                addTags(across.tags());
+                addFilter(across.filter());
+                addInteger(vector == null ? LIMIT : K, across.limit(), Limits.DEFAULT_RESULT_COUNT);
+                addMinScore(across.minScore());
             }
             case RecallRequest.ListNamespaces listing -> {
                 addPair(NAMESPACES, listing.prefix());
@@ -171,6 +179,12 @@ final class RespEncoder {
             arguments.add(FULL);
         }
         addInteger(MIN_INDEX, recall.minIndex(), RecallRequest.LINEARIZABLE);
+    }
+
+    private void addMinScore(double minScore) {
+        if (minScore != Double.NEGATIVE_INFINITY) {
+            addPair(MIN_SCORE, encodeAscii(Double.toString(minScore)));
+        }
     }
 
     private void addTags(List<byte[]> tags) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the replies to data commands and probes. The shape of a reply determines its kind. */
 final class RespReplies {
     private static final int BRIEF_MEMORY_FIELD_COUNT = 6;
+    private static final int FULL_MEMORY_FIELD_COUNT = 10;
     private static final int COUNT_REPLY_LENGTH = 2;
     private static final Map<String, ErrorCode> CODES_BY_NAME =
             Stream.of(ErrorCode.values()).collect(Collectors.toUnmodifiableMap(ErrorCode::name, code -> code));
@@ -137,6 +138,9 @@ final class RespReplies {
             reply.setInteger(IntegerField.UPDATED_AT_MS, reader.readInteger());
             reply.setInteger(
                     IntegerField.EXPIRES_AT_MS, reader.peekType() == ':' ? reader.readInteger() : reader.readBulk());
+        }
+        if (fieldCount > FULL_MEMORY_FIELD_COUNT) {
+            reply.addNamespace(Objects.requireNonNull(reader.readBulkText()));
         }
     }
 

@@ -1,7 +1,6 @@
 package io.relaymem.server.fleet;
 
 import io.relaymem.api.HashSlots;
-import io.relaymem.api.parse.Field;
 import io.relaymem.api.parse.RequestKind;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.NodeConfig;
@@ -37,9 +36,9 @@ public final class FleetRouter implements AutoCloseable {
         transport.start(config, statusSource, this::dispatchReply);
     }
 
-    /** A request without a namespace is for the cluster that receives it. */
+    /** A request without a slot is for the cluster that receives it. */
     public boolean isForOtherCluster(RequestKind kind, byte[] namespace) {
-        return kind.requiresField(Field.NAMESPACE) && clusterIndexBySlot[HashSlots.computeSlot(namespace)] != ownIndex;
+        return kind.hasSlot(namespace) && clusterIndexBySlot[HashSlots.computeSlot(namespace)] != ownIndex;
     }
 
     /** Passes the other cluster that owns {@code namespace} to {@code callback}, on {@code executor}. */

@@ -21,6 +21,7 @@ final class JsonRecallEncoder implements ReplyFormat.RecallEncoder {
     private static final byte[] MEMORIES = encodeName(',', "memories");
     private static final byte[] NAMESPACES = encodeName(',', "namespaces");
     private static final byte[] ID = encodeName('{', "id");
+    private static final byte[] NAMESPACE = encodeName(',', "namespace");
     private static final byte[] VERSION = encodeName(',', "version");
     private static final byte[] TEXT = encodeName(',', "text");
     private static final byte[] TAGS = encodeName(',', "tags");
@@ -52,6 +53,10 @@ final class JsonRecallEncoder implements ReplyFormat.RecallEncoder {
     public void onMemory(MemoryView memory) {
         JsonValues.writeSeparator(buffer, memoryIndex++);
         writeStringField(ID, memory.getId());
+        if (memory.getNamespace() != null) {
+            buffer.write(NAMESPACE);
+            JsonValues.writeString(buffer, memory.getNamespace());
+        }
         writeIntegerField(VERSION, memory.getVersion());
         writeStringField(TEXT, memory.getText());
         writeTags(memory);

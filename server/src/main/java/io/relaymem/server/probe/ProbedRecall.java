@@ -44,7 +44,7 @@ public final class ProbedRecall implements RecallGate {
 
     /** Throws {@link io.relaymem.api.RequestException} if the node does not report, or {@code request} cannot be probed. */
     public ProbedRecall(NodeReports reports, RecallRequest request, boolean repeats, long nowNanos) {
-        if (request instanceof RecallRequest.ListNamespaces || request.minIndex() != RecallRequest.LINEARIZABLE) {
+        if (request instanceof RecallRequest.OverPrefix || request.minIndex() != RecallRequest.LINEARIZABLE) {
             throw RequestErrors.createInvalid("MEM.PROBED needs a recall of one namespace, without MININDEX");
         }
         this.view = reports.getView();

@@ -12,7 +12,7 @@ public final class BarrierKeys {
     private BarrierKeys() {}
 
     public static long computeNamespaceHash(Request request) {
-        return request instanceof RecallRequest.ListNamespaces
+        return request instanceof RecallRequest.OverPrefix
                 ? ReadSubmission.ALL_NAMESPACES
                 : computeNamespaceHash(request.namespace());
     }

@@ -1,7 +1,6 @@
 package io.relaymem.server.request;
 
 import io.netty.util.collection.LongObjectHashMap;
-import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.WriteDecision;
 import io.relaymem.server.reply.ShrinkingQueue;
@@ -13,7 +12,7 @@ import java.util.Queue;
 /**
  * Makes one connection's requests on a namespace take effect in order. The unfinished requests of a namespace form a
  * linked list. Only its first run is started: consecutive recalls, which share a read barrier, or consecutive writes,
- * whose order the replica keeps. A hash collision only orders more than necessary. A listing of namespaces depends on
+ * whose order the replica keeps. A hash collision only orders more than necessary. A listing, or any recall over a prefix, depends on
  * all of them, so it waits for every earlier request, and every later one waits for it.
  */
 final class NamespaceOrder {
@@ -62,7 +61,7 @@ final class NamespaceOrder {
         while (!undecidedWrites.isEmpty()) {
             OptionalLong decidedIndex = undecidedWrites.firstEntry().getValue().findDecidedIndex();
             if (decidedIndex.isEmpty()) {
-                return request.kind == RequestKind.NAMESPACES
+                return request.kind.hasPrefix()
                         || undecidedWrites.containsKey(request.namespaceHash)
                         || undecidedWrites.containsKey(ReadSubmission.ALL_NAMESPACES);
             }
@@ -73,11 +72,11 @@ final class NamespaceOrder {
     }
 
     private boolean canLink(PendingRequest request) {
-        return lastRequests.isEmpty() || (!isListingStarted && request.kind != RequestKind.NAMESPACES);
+        return lastRequests.isEmpty() || (!isListingStarted && !request.kind.hasPrefix());
     }
 
     private boolean linkRequest(PendingRequest request) {
-        isListingStarted = request.kind == RequestKind.NAMESPACES;
+        isListingStarted = request.kind.hasPrefix();
         PendingRequest last = lastRequests.put(request.namespaceHash, request);
         hasLargeTable |= lastRequests.size() > ShrinkingQueue.MAX_RETAINED_COUNT;
         if (last != null) {
@@ -136,8 +135,7 @@ final class NamespaceOrder {
                     write.decision);
         }
         for (PendingRequest held : heldRequests) {
-            held.followsUnknownOutcome |=
-                    held.kind == RequestKind.NAMESPACES || held.namespaceHash == write.namespaceHash;
+            held.followsUnknownOutcome |= held.kind.hasPrefix() || held.namespaceHash == write.namespaceHash;
         }
         for (PendingRequest later = write.successor; later != null; later = later.successor) {
             later.followsUnknownOutcome = true;

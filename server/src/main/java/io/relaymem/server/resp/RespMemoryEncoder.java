@@ -43,7 +43,9 @@ final class RespMemoryEncoder {
         int tagCount = memory.getTagCount();
         int index = buffer.reserveRange(memory.getStoredBytes() + tagCount * MAX_TAG_FRAMING_BYTES + MAX_FRAMING_BYTES);
         byte[] array = buffer.getArray();
-        index = putLength(array, index, '*', withVector ? 10 : 6);
+        // The caller appends the namespace. A client needs the times to merge the results of clusters.
+        boolean hasNamespace = memory.getNamespace() != null;
+        index = putLength(array, index, '*', hasNamespace ? 11 : withVector ? 10 : 6);
         index = putBulk(array, index, memory.getId());
         index = putNumberLine(array, index, ':', memory.getVersion());
         index = putBulk(array, index, memory.getText());
@@ -53,11 +55,14 @@ final class RespMemoryEncoder {
         }
         index = memory.hasMetadata() ? putBulk(array, index, memory.getMetadata()) : putText(array, index, nullLine);
         index = memory.hasScore() ? putScore(array, index, memory.getScore()) : putText(array, index, nullLine);
-        buffer.commitRange(withVector ? putFullFields(array, index, memory, nullLine) : index);
+        buffer.commitRange(
+                withVector || hasNamespace ? putFullFields(array, index, memory, withVector, nullLine) : index);
     }
 
-    private static int putFullFields(byte[] array, int start, MemoryView memory, long nullLine) {
-        int index = memory.hasVector() ? putBulk(array, start, memory.getVector()) : putText(array, start, nullLine);
+    private static int putFullFields(byte[] array, int start, MemoryView memory, boolean withVector, long nullLine) {
+        int index = withVector && memory.hasVector()
+                ? putBulk(array, start, memory.getVector())
+                : putText(array, start, nullLine);
         index = putNumberLine(array, index, ':', memory.getCreatedAtMs());
         index = putNumberLine(array, index, ':', memory.getUpdatedAtMs());
         return memory.hasExpiry()

@@ -19,6 +19,9 @@ record RespRecallEncoder(RespWriter writer, boolean withVector) implements Reply
     @Override
     public void onMemory(MemoryView memory) {
         RespMemoryEncoder.encodeMemory(memory, withVector, writer.resp3(), writer.buffer());
+        if (memory.getNamespace() != null) {
+            writer.writeBulk(memory.getNamespace());
+        }
     }
 
     @Override

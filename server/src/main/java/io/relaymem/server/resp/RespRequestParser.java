@@ -65,17 +65,19 @@ final class RespRequestParser {
     /** Returns the first argument. For a namespace listing, that is the prefix, which may be omitted. */
     static byte[] copyNamespace(RespArguments arguments) {
         if (arguments.getCount() < 2) {
-            if (findKind(arguments) == RequestKind.NAMESPACES) {
+            RequestKind kind = findKind(arguments);
+            if (kind == RequestKind.NAMESPACES) {
                 return new byte[0];
             }
-            throw RequestErrors.createInvalid("namespace is required");
+            throw RequestErrors.createInvalid(
+                    (kind != null && kind.hasPrefix() ? "prefix" : "namespace") + " is required");
         }
         return arguments.copyBytes(1);
     }
 
     static Request parseRequest(RequestKind kind, byte[] namespace, RespArguments arguments, int dimension) {
         RequestBuilder builder = new RequestBuilder(dimension);
-        builder.setString(kind == RequestKind.NAMESPACES ? Field.PREFIX : Field.NAMESPACE, namespace);
+        builder.setString(kind.hasPrefix() ? Field.PREFIX : Field.NAMESPACE, namespace);
         int index = 2;
         if (kind.requiresField(Field.ID) && index < arguments.getCount()) {
             builder.setString(Field.ID, arguments.copyBytes(index++));
@@ -129,11 +131,7 @@ final class RespRequestParser {
     }
 
     private static void parseVectorBytes(RespArguments arguments, int index, RequestBuilder builder) {
-        int expectedLength = builder.getDimension() * Float.BYTES;
-        if (arguments.getLength(index) != expectedLength) {
-            throw RequestErrors.createInvalid("vector must have %d dimensions (%d bytes of float32), got %d bytes"
-                    .formatted(builder.getDimension(), expectedLength, arguments.getLength(index)));
-        }
+        builder.checkVectorByteCount(arguments.getLength(index));
         builder.setVector(arguments.copyFloats(index));
     }
 
