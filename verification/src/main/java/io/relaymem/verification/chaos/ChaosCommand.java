@@ -166,6 +166,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 options,
                 WorkloadOptions.atRate(rate)
                         .withSeed(seed)
+                        .withKeywordSearches(releaseDirectory == null)
                         .withProbingClients(noProbes ? 0 : ClientPartitions.CLIENT_COUNT),
                 createScenario(plan, backups, progress),
                 timeline::addRecord);

@@ -12,6 +12,7 @@ final class ExactRecallCheck extends PromiseCheck {
     private final LongAdder lists = requireEvidence("lists");
     private final LongAdder laterPages = declareEvidence("pages after a cursor");
     private final LongAdder searches = requireEvidence("searches");
+    private final LongAdder keywordSearches = declareEvidence("keyword searches");
     private final LongAdder counts = requireEvidence("counts");
     private final LongAdder filteredRecalls = requireEvidence("with a filter");
     private final LongAdder memories = requireEvidence("memories compared");
@@ -27,6 +28,7 @@ final class ExactRecallCheck extends PromiseCheck {
                 case Query.ById _ -> gets;
                 case Query.ByTags list -> list.after() == null ? lists : laterPages;
                 case Query.ByVector _ -> searches;
+                case Query.ByText _ -> keywordSearches;
                 case Query.Count _ -> counts;
                 case Query.Namespaces _ ->
                     throw new IllegalArgumentException("a listing has memories as its result: " + compared.subject());

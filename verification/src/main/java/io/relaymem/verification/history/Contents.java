@@ -12,14 +12,20 @@ public final class Contents {
     public static final List<String> TAGS = List.of("food", "work", "Work", "två ord");
 
     public static final String METADATA_KEY = "n";
+    public static final String COMMON_WORD = "茶";
+    public static final String REPEATED_WORD = "tea";
     private static final int LONG_TEXT_PERIOD = 256;
 
     private Contents() {}
 
     /** Returns a text with characters that JSON and RESP must escape or frame; a few are about 8 KiB long. */
     public static String createText(int seed) {
-        int repeatCount = seed % LONG_TEXT_PERIOD == 0 ? 800 : Math.floorMod(seed, 8);
-        return seed + " \"茶\"\r\n" + "likes tea ".repeat(repeatCount);
+        return seed + " \"" + COMMON_WORD + "\"\r\n" + ("likes " + REPEATED_WORD + " ").repeat(countRepeats(seed));
+    }
+
+    /** Returns how often the text of {@code seed} has {@link #REPEATED_WORD}. */
+    public static int countRepeats(int seed) {
+        return seed % LONG_TEXT_PERIOD == 0 ? 800 : Math.floorMod(seed, 8);
     }
 
     public static List<String> createTags(int tagMask) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Query.ById.class, name = "get"),
     @JsonSubTypes.Type(value = Query.ByTags.class, name = "list"),
     @JsonSubTypes.Type(value = Query.ByVector.class, name = "search"),
+    @JsonSubTypes.Type(value = Query.ByText.class, name = "keywords"),
     @JsonSubTypes.Type(value = Query.Count.class, name = "count"),
     @JsonSubTypes.Type(value = Query.Namespaces.class, name = "namespaces")
 })
@@ -47,6 +48,10 @@ public sealed interface Query {
             int limit,
             @Nullable Double minScore,
             @Nullable Filter filter) implements Query {}
+
+    /** A keyword search for distinct words, which single spaces separate. */
+    record ByText(
+            String text, int tagMask, int limit, @Nullable Filter filter) implements Query {}
 
     /** A count. */
     record Count(int tagMask, @Nullable Filter filter) implements Query {

@@ -3,8 +3,10 @@ package io.relaymem.verification.model;
 import io.relaymem.verification.history.Contents;
 import io.relaymem.verification.history.Filter;
 import io.relaymem.verification.history.Query;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which memories a query selects, and in which order. "May" and "must" differ, because scores have a tolerance and some
@@ -17,9 +19,11 @@ final class Ranking {
     private final WriteTimes writeTimes;
     private final ListOrder listOrder;
     private final float[] queryVector;
+    private final @Nullable KeywordScores keywordScores;
     private final Map<Integer, Double> scoreByVectorSeed = new HashMap<>();
 
-    Ranking(Query query, WriteTimes writeTimes, ListOrder listOrder) {
+    Ranking(Query query, Collection<StoredMemory> memories, WriteTimes writeTimes, ListOrder listOrder) {
+        keywordScores = query instanceof Query.ByText search ? new KeywordScores(search, memories) : null;
         this.listOrder = listOrder;
         this.writeTimes = writeTimes;
         this.query = query;
@@ -52,23 +56,34 @@ final class Ranking {
                 memory.hasTags(search.tagMask())
                         && memory.vectorSeed() != 0
                         && (search.minScore() == null || getScore(memory) + scoreError >= search.minScore());
+            case Query.ByText search -> memory.hasTags(search.tagMask()) && getScore(memory) > 0;
             case Query.Count count -> memory.hasTags(count.tagMask());
             case Query.Namespaces _ -> false;
         };
     }
 
     boolean mustPrecede(StoredMemory first, StoredMemory second) {
-        if (!(query instanceof Query.ByVector)) {
+        if (!hasScores()) {
             return listOrder.mustPrecede(first, second);
         }
-        if (first.vectorSeed() == second.vectorSeed()) {
+        if (keywordScores != null && getScore(first) == getScore(second)) {
+            return listOrder.mustPrecede(first, second);
+        }
+        if (keywordScores == null && first.vectorSeed() == second.vectorSeed()) {
             return ListOrder.precedesById(first.id(), second.id());
         }
         return getScore(first) > getScore(second) + 2 * SCORE_TOLERANCE;
     }
 
-    /** Returns the cosine similarity to the query's vector, in double precision. */
+    boolean hasScores() {
+        return query instanceof Query.ByVector || keywordScores != null;
+    }
+
+    /** Returns the keyword score, or the cosine similarity to the query's vector, in double precision. */
     double getScore(StoredMemory memory) {
+        if (keywordScores != null) {
+            return keywordScores.getScore(memory);
+        }
         return scoreByVectorSeed.computeIfAbsent(memory.vectorSeed(), seed -> {
             float[] vector = Contents.createVector(seed);
             return computeDotProduct(vector, queryVector)

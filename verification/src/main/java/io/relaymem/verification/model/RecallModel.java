@@ -3,6 +3,7 @@ package io.relaymem.verification.model;
 import io.relaymem.verification.history.ObservedMemory;
 import io.relaymem.verification.history.Query;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -19,10 +20,44 @@ final class RecallModel {
         this.recall = recall;
         this.state = state;
         query = recall.call().query();
-        ranking = new Ranking(query, writeTimes, listOrder);
+        ranking = new Ranking(query, state.values(), writeTimes, listOrder);
     }
 
     static Comparison compareRecall(
+            Recall recall, Map<String, StoredMemory> state, WriteTimes writeTimes, ListOrder listOrder) {
+        return recall.call().query() instanceof Query.ByText
+                ? compareKeywordSearch(recall, state, writeTimes, listOrder)
+                : compareWithState(recall, state, writeTimes, listOrder);
+    }
+
+    /**
+     * Keyword scores depend on which memories have expired, which clients do not see. So the result must be exact without some
+     * subset of those that can expire. Several subsets can fit, so it proves no memory absent.
+     */
+    private static Comparison compareKeywordSearch(
+            Recall recall, Map<String, StoredMemory> state, WriteTimes writeTimes, ListOrder listOrder) {
+        List<StoredMemory> expiring =
+                state.values().stream().filter(StoredMemory::canExpire).toList();
+        for (int expiredMask = (1 << expiring.size()) - 1; expiredMask >= 0; expiredMask--) {
+            Map<String, StoredMemory> remaining = new HashMap<>(state);
+            for (int mask = expiredMask; mask != 0; mask &= mask - 1) {
+                remaining.remove(
+                        expiring.get(Integer.numberOfTrailingZeros(mask)).id());
+            }
+            Comparison comparison = compareWithState(recall, remaining, writeTimes, listOrder);
+            if (comparison.errors().isEmpty() && comparison.expired().isEmpty()) {
+                return comparison;
+            }
+        }
+        Comparison withAllMemories = compareWithState(recall, state, writeTimes, listOrder);
+        withAllMemories
+                .expired()
+                .forEach(memory -> withAllMemories.errors().add("the scores include the missing " + memory));
+        withAllMemories.expired().clear();
+        return withAllMemories;
+    }
+
+    private static Comparison compareWithState(
             Recall recall, Map<String, StoredMemory> state, WriteTimes writeTimes, ListOrder listOrder) {
         RecallModel model = new RecallModel(recall, state, writeTimes, listOrder);
         if (listOrder.isOlderThanPreviousPage()) {
@@ -75,7 +110,7 @@ final class RecallModel {
         if (observed.vectorHash() != (recall.call().withVector() ? stored.getVectorHash() : 0)) {
             addError(observed, "differs in its vector from " + stored);
         }
-        if (query instanceof Query.ByVector) {
+        if (ranking.hasScores()) {
             double expectedScore = ranking.getScore(stored);
             boolean accurate =
                     observed.score() != null && Math.abs(observed.score() - expectedScore) <= Ranking.SCORE_TOLERANCE;

@@ -54,6 +54,17 @@ public final class ClientCodec {
                         Objects.requireNonNullElse(search.minScore(), Double.NEGATIVE_INFINITY),
                         minIndex,
                         call.withVector());
+            case Query.ByText search ->
+                new RecallRequest.Search(
+                        namespace,
+                        search.text().getBytes(UTF_8),
+                        new float[0],
+                        search.limit(),
+                        encodeTags(search.tagMask()),
+                        filter,
+                        Double.NEGATIVE_INFINITY,
+                        minIndex,
+                        call.withVector());
             case Query.Count count -> new RecallRequest.Count(namespace, encodeTags(count.tagMask()), filter, minIndex);
             case Query.Namespaces page ->
                 new RecallRequest.ListNamespaces(

@@ -114,6 +114,10 @@ final class JsonCodec {
                 }
                 yield "search";
             }
+            case Query.ByText search -> {
+                putTags(body.put("k", search.limit()).put("query", search.text()), search.tagMask());
+                yield "search";
+            }
             case Query.Count count -> {
                 putTags(body, count.tagMask());
                 yield "count";

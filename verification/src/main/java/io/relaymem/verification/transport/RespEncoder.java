@@ -101,6 +101,10 @@ final class RespEncoder {
                     addArguments("MINSCORE", search.minScore());
                 }
             }
+            case Query.ByText search -> {
+                addArguments("MEM.SEARCH", recall.namespace(), "QUERY", search.text(), "K", search.limit());
+                addTags(search.tagMask());
+            }
             case Query.Count count -> {
                 addArguments("MEM.COUNT", recall.namespace());
                 addTags(count.tagMask());

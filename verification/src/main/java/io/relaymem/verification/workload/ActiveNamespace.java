@@ -13,6 +13,7 @@ final class ActiveNamespace {
     private final String name;
     private final Map<String, Long> versionById = new ConcurrentHashMap<>();
     private volatile int lastMetadataSeed;
+    private volatile int lastTextSeed;
     private int burstCount;
 
     ActiveNamespace(String name) {
@@ -36,10 +37,17 @@ final class ActiveNamespace {
         return lastMetadataSeed;
     }
 
+    int getLastTextSeed() {
+        return lastTextSeed;
+    }
+
     void recordWrite(WriteCall write, long index) {
         for (Mutation mutation : write.mutations()) {
             if (mutation.metadataSeed() != 0) {
                 lastMetadataSeed = mutation.metadataSeed();
+            }
+            if (mutation.textSeed() != 0) {
+                lastTextSeed = mutation.textSeed();
             }
             switch (mutation.kind()) {
                 case REMEMBER, UPDATE -> versionById.merge(mutation.id(), index, Math::max);

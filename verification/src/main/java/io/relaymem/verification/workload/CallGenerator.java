@@ -27,6 +27,7 @@ final class CallGenerator {
 
     private final SplittableRandom random;
     private final double writeFraction;
+    private final boolean hasKeywordSearches;
     private final String namespacePrefix = "n" + Long.toString(HistoryClock.getMicros(), Character.MAX_RADIX) + "-";
     private final String reservedNamespace = namespacePrefix + "reserved";
     private final ActiveNamespace[] namespaces;
@@ -35,6 +36,7 @@ final class CallGenerator {
     CallGenerator(WorkloadOptions options) {
         random = new SplittableRandom(options.seed());
         writeFraction = options.writeFraction();
+        hasKeywordSearches = options.hasKeywordSearches();
         namespaces = new ActiveNamespace[options.getActiveNamespaceCount()];
         Arrays.setAll(namespaces, _ -> createNamespace());
     }
@@ -142,6 +144,12 @@ final class CallGenerator {
         int limit = drawBoolean(0.1) ? IDS.size() : random.nextInt(1, 6);
         if (drawBoolean(0.5)) {
             return new Query.ByTags(tagMask, limit, null, filter);
+        }
+        if (hasKeywordSearches && drawBoolean(0.4)) {
+            String text = namespace.getLastTextSeed()
+                    + (drawBoolean(0.7) ? " " + Contents.REPEATED_WORD : "")
+                    + (drawBoolean(0.3) ? " " + Contents.COMMON_WORD : "");
+            return new Query.ByText(text, tagMask, limit, filter);
         }
         return new Query.ByVector(
                 drawVectorSeed(), tagMask, limit, drawBoolean(0.25) ? random.nextInt(-10, 20) / 100.0 : null, filter);

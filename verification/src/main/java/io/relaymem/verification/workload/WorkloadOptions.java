@@ -2,9 +2,10 @@ package io.relaymem.verification.workload;
 
 /**
  * The load: {@code rate} requests per second (0: as many as the cluster answers), of which a fraction are writes. The
- * recalls of {@code probingClientCount} Java clients come on top.
+ * recalls of {@code probingClientCount} Java clients come on top. Release 1da26b19 refuses keyword searches.
  */
-public record WorkloadOptions(int rate, long seed, double writeFraction, int probingClientCount) {
+public record WorkloadOptions(
+        int rate, long seed, double writeFraction, int probingClientCount, boolean hasKeywordSearches) {
     private static final int REQUESTS_PER_SECOND_PER_NAMESPACE = 50;
     private static final int MAX_ACTIVE_NAMESPACES = 2048;
 
@@ -15,7 +16,7 @@ public record WorkloadOptions(int rate, long seed, double writeFraction, int pro
     }
 
     public static WorkloadOptions atRate(int rate) {
-        return new WorkloadOptions(rate, 1, 0.35, 0);
+        return new WorkloadOptions(rate, 1, 0.35, 0, false);
     }
 
     public static WorkloadOptions unthrottled() {
@@ -23,15 +24,19 @@ public record WorkloadOptions(int rate, long seed, double writeFraction, int pro
     }
 
     public WorkloadOptions withSeed(long newSeed) {
-        return new WorkloadOptions(rate, newSeed, writeFraction, probingClientCount);
+        return new WorkloadOptions(rate, newSeed, writeFraction, probingClientCount, hasKeywordSearches);
     }
 
     public WorkloadOptions withWriteFraction(double fraction) {
-        return new WorkloadOptions(rate, seed, fraction, probingClientCount);
+        return new WorkloadOptions(rate, seed, fraction, probingClientCount, hasKeywordSearches);
     }
 
     public WorkloadOptions withProbingClients(int clientCount) {
-        return new WorkloadOptions(rate, seed, writeFraction, clientCount);
+        return new WorkloadOptions(rate, seed, writeFraction, clientCount, hasKeywordSearches);
+    }
+
+    public WorkloadOptions withKeywordSearches(boolean isEnabled) {
+        return new WorkloadOptions(rate, seed, writeFraction, probingClientCount, isEnabled);
     }
 
     /** Grows with the rate, so that memories in rarely used namespaces expire before they are overwritten. */

@@ -141,6 +141,21 @@ class RecallPromisesTest extends CheckerTestBase {
     }
 
     @Test
+    void detectsInexactKeywordSearch() {
+        history.addWrite(10, REMEMBER_WITH_TTL);
+        history.addWrite(11, createRemember("c", 2));
+        Query search = new Query.ByText("2", 0, 3, null);
+        double scoreBeforeExpiry = 1 / (1 + 1.2 * (0.25 + 0.75 * 6 / 5));
+        history.addRecall(search, 11, addScore(C, scoreBeforeExpiry));
+        history.addRecall(search, 11, addScore(C, 1 / 2.2));
+        assertViolationCount(Promise.EXACT_RECALLS, 0);
+        history.addRecall(search, 11, addScore(C, 0.43));
+        history.addRecall(search, 11);
+        history.addRecall(search, 11, addScore(C, scoreBeforeExpiry), addScore(A, 0));
+        assertViolationCount(Promise.EXACT_RECALLS, 3);
+    }
+
+    @Test
     void detectsEachIgnoredFilterConditionAndAnOmittedMatch() {
         history.addWrite(10, createRemember("a", 1));
         history.addGet("a", 10, addTimes(A, 500, 500, 0));
