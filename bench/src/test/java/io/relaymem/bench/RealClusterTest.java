@@ -160,6 +160,18 @@ class RealClusterTest {
                 "--set=tagged_search_fraction=0.5");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"--set=client=api", "--set=client=plain", "--protocol=HTTP"})
+    void hybridSearchesEqualTheReference(String clientOption) throws IOException {
+        runCorrectBenchmark(
+                1,
+                "--workload=steady",
+                clientOption,
+                "--set=plain_client_count=4",
+                "--set=hybrid_search_fraction=1",
+                "--set=tagged_search_fraction=0.3");
+    }
+
     @Test
     void noisyUserReportsChangedMemories() {
         Workload workload = Workloads.loadWorkload("noisy-user", Map.of("noisy_user_scale", "0.002"), 2);

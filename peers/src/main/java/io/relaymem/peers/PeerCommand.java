@@ -62,6 +62,9 @@ final class PeerCommand implements Callable<Integer> {
         if (workload.ttlFraction() > 0 || (workload.searchWeight() > 0 && workload.taggedSearchFraction() > 0)) {
             throw new BenchException("ttl_fraction and tagged_search_fraction must be 0 for " + name);
         }
+        if (workload.hybridSearchFraction() > 0) {
+            throw new BenchException("hybrid_search_fraction must be 0 for " + name);
+        }
         if (workload.tls() || workload.getZoneCount() > 0) {
             throw new BenchException("tls must be false and zone_round_trips_ms empty for " + name);
         }

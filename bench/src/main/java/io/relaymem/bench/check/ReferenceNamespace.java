@@ -26,11 +26,20 @@ final class ReferenceNamespace {
         private final long tagMask;
         private final @Nullable ExpiringMemory expiry;
         private @Nullable ReferenceVector vector;
+        private @Nullable List<String> terms;
 
         StoredMemory(Write write) {
             this.write = write;
             tagMask = dataset.contents().computeTagMask(write.key(), write.revision());
             expiry = expiries.findMemory(write);
+        }
+
+        ReferenceFusion.Document toDocument(ReferenceVector query, long requiredTags) {
+            if (terms == null) {
+                terms = ReferenceFusion.analyzeText(dataset.contents().createText(write.key(), write.revision()));
+            }
+            return new ReferenceFusion.Document(
+                    computeScore(query), write.index(), terms, (tagMask & requiredTags) == requiredTags);
         }
 
         Row computeScore(ReferenceVector query) {
@@ -64,8 +73,11 @@ final class ReferenceNamespace {
         boolean right;
         if (sample.search()) {
             ReferenceVector query = new ReferenceVector(dataset.contents().createVector(sample.argument()));
-            expected = searchMemories(sample, query);
-            right = isEquivalentRanking(sample, expected, query);
+            byte[] text = dataset.contents().createQuery(sample.argument());
+            expected = text == null ? searchMemories(sample, query) : fuseRankings(sample, text, query);
+            right = text == null
+                    ? isEquivalentRanking(sample, expected, query)
+                    : sample.rows().equals(expected);
         } else {
             expected = listMemories(sample);
             right = sample.rows().equals(expected);
@@ -93,6 +105,16 @@ final class ReferenceNamespace {
         return selectMemories(sample, dataset.contents().computeSearchTagMask(sample.argument()))
                 .map(memory -> memory.computeScore(query))
                 .collect(Comparators.least(dataset.workload().searchK(), BY_RANK));
+    }
+
+    private List<Row> fuseRankings(Sample sample, byte[] text, ReferenceVector query) {
+        long requiredTags = dataset.contents().computeSearchTagMask(sample.argument());
+        return ReferenceFusion.rankDocuments(
+                memories.values().stream()
+                        .map(memory -> memory.toDocument(query, requiredTags))
+                        .toList(),
+                text,
+                dataset.workload().searchK());
     }
 
     /**

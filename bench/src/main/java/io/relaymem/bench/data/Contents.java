@@ -5,10 +5,12 @@ import static io.relaymem.bench.workload.Workload.TEXT_HEADER_BYTES;
 import io.relaymem.api.Operation;
 import io.relaymem.bench.workload.Workload;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives a memory's text, tags and vector from its key and its revision, the count of writes to that key. Any answer
@@ -37,10 +39,10 @@ public final class Contents {
         this.workload = workload;
         SplittableRandom random = new SplittableRandom(seed);
         hashSeed = random.nextLong();
-        textPool = new byte[TEXT_OFFSET_COUNT + workload.maxTextBytes()];
-        for (int i = 0; i < textPool.length; i++) {
-            textPool[i] = (byte) (random.nextInt(6) == 0 ? ' ' : random.nextInt('a', 'z' + 1));
-        }
+        int poolLength = TEXT_OFFSET_COUNT + workload.maxTextBytes();
+        textPool = workload.hybridSearchFraction() > 0
+                ? Vocabulary.createText(poolLength, random)
+                : drawLetters(random, poolLength);
         // A vector adds three slices, whose variances sum to the square of vectorSpread.
         noisePool =
                 drawGaussians(random, NOISE_OFFSET_MASK + workload.dimension(), workload.vectorSpread() / Math.sqrt(3));
@@ -51,6 +53,14 @@ public final class Contents {
             tagNames[tag][0] = TAG_PREFIX;
             HexDigits.writeNumber(tag, tagNames[tag], 1, TAG_DIGITS);
         }
+    }
+
+    private static byte[] drawLetters(SplittableRandom random, int count) {
+        byte[] letters = new byte[count];
+        for (int i = 0; i < count; i++) {
+            letters[i] = (byte) (random.nextInt(6) == 0 ? ' ' : random.nextInt('a', 'z' + 1));
+        }
+        return letters;
     }
 
     private static float[] drawGaussians(SplittableRandom random, int count, double deviation) {
@@ -123,6 +133,13 @@ public final class Contents {
         return isBelowFraction(hash, workload.taggedSearchFraction())
                 ? 1L << reduceHash(hash * GOLDEN_RATIO, tagNames.length)
                 : 0;
+    }
+
+    /** Returns the text of the search with {@code vectorSeed}, or null if it has only a vector. */
+    public byte @Nullable [] createQuery(long vectorSeed) {
+        return isBelowFraction(~vectorSeed * GOLDEN_RATIO * GOLDEN_RATIO, workload.hybridSearchFraction())
+                ? Vocabulary.createQuery(vectorSeed).getBytes(StandardCharsets.US_ASCII)
+                : null;
     }
 
     /** Returns the memory's TTL, or {@link Operation#NO_TTL}. The initially loaded memories, of even keys, have none. */

@@ -143,9 +143,11 @@ public final class RequestFactory {
     public GeneratedRequest createSearch(int namespace, long vectorSeed) {
         Request search = new RecallRequest.Search(
                 keys.getName(namespace),
+                contents.createQuery(vectorSeed),
                 contents.createVector(vectorSeed),
                 workload.searchK(),
                 contents.createTags(contents.computeSearchTagMask(vectorSeed)),
+                /* filter= */ null,
                 Double.NEGATIVE_INFINITY,
                 LINEARIZABLE,
                 false);

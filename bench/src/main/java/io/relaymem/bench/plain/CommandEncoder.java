@@ -60,6 +60,9 @@ final class CommandEncoder {
                 addPair("MEM.SEARCH", search.namespace());
                 addPair("K", encodeDecimal(search.k()));
                 search.tags().forEach(tag -> addPair("TAG", tag));
+                if (search.query() != null) {
+                    addPair("QUERY", search.query());
+                }
                 addVector(search.vector());
             }
             default -> throw new IllegalArgumentException("the plain client cannot encode " + request);

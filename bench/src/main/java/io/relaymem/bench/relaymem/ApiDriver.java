@@ -91,7 +91,10 @@ final class ApiDriver implements Driver {
             case RecallRequest.ListByTags list ->
                 Query.list().withTags(decodeTags(list.tags())).withLimit(list.limit());
             case RecallRequest.Search search -> {
-                Query query = Query.search(search.vector()).withLimit(search.k());
+                Query query = search.query() == null
+                        ? Query.search(search.vector())
+                        : Query.search(new String(search.query(), UTF_8), search.vector());
+                query = query.withLimit(search.k());
                 yield search.tags().isEmpty() ? query : query.withTags(decodeTags(search.tags()));
             }
             default -> throw new IllegalArgumentException("client=api cannot send " + request);

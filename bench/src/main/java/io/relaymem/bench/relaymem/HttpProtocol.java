@@ -102,6 +102,9 @@ final class HttpProtocol implements Protocol {
             }
             case RecallRequest.Search search -> {
                 json.put("k", search.k()).putPOJO("vector", search.vector());
+                if (search.query() != null) {
+                    json.put("query", new String(search.query(), UTF_8));
+                }
                 if (!search.tags().isEmpty()) {
                     json.set("tags", OperationJson.encodeTags(search.tags()));
                 }

@@ -29,6 +29,7 @@ public record Workload(
         int listLimit,
         int searchK,
         double taggedSearchFraction,
+        double hybridSearchFraction,
         int minTextBytes,
         int maxTextBytes,
         int tagCount,
@@ -117,6 +118,8 @@ public record Workload(
         requireRange("min_ttl_ms", minTtlMs, 1, MAX_TTL_MS);
         requireRange("max_ttl_ms", maxTtlMs, minTtlMs, MAX_TTL_MS);
         requireRange("tagged_search_fraction", taggedSearchFraction, 0, 1);
+        // The checker cannot compute keyword scores without knowing which memories have expired.
+        requireRange("hybrid_search_fraction", hybridSearchFraction, 0, ttlFraction > 0 ? 0 : 1);
         requireRange("list_limit", listLimit, 1, Limits.MAX_RESULT_COUNT);
         requireRange("search_k", searchK, 1, Limits.MAX_RESULT_COUNT);
         requireRange("min_text_bytes", minTextBytes, 2 * TEXT_HEADER_BYTES, Limits.MAX_TEXT_BYTES);

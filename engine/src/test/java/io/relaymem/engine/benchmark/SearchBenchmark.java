@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Times one engine's recalls in namespaces that are chosen uniformly, so that the caches are cold. It is a program, not
  * a test. Its arguments are the numbers of namespaces and of memories in each, the dimension, a {@link VectorGeometry},
- * and the recalls to time: {@code search}, {@code list} or {@code count}, each optionally followed by a colon and {@code
+ * and the recalls to time: {@code search}, {@code keywords}, {@code hybrid}, {@code list} or {@code count}, each optionally followed by a colon and {@code
  * tag} or a filter. A memory has one of 20 tags, and the metadata {@code {"group":0 to 999,"serial":N,"status":"open"}}.
  */
 final class SearchBenchmark implements RecallSink {
@@ -90,7 +90,7 @@ final class SearchBenchmark implements RecallSink {
             String metadata = "{\"group\":%d,\"serial\":%d,\"status\":\"open\"}".formatted(random.nextInt(1000), i);
             Operation remember = new Operation.Remember(
                     id,
-                    new byte[220],
+                    drawWords(1, 220),
                     drawTag(),
                     vectors.get(),
                     toBytes(metadata),
@@ -131,10 +131,34 @@ final class SearchBenchmark implements RecallSink {
         return switch (kindAndCondition[0]) {
             case "list" -> new RecallRequest.ListByTags(namespace, tags, filter, 10, null, minIndex, false);
             case "count" -> new RecallRequest.Count(namespace, tags, filter, minIndex);
+            case "keywords", "hybrid" ->
+                new RecallRequest.Search(
+                        namespace,
+                        drawWords(30, 20),
+                        kindAndCondition[0].equals("hybrid") ? vectors.get() : new float[0],
+                        10,
+                        tags,
+                        filter,
+                        Double.NEGATIVE_INFINITY,
+                        minIndex,
+                        false);
             default ->
                 new RecallRequest.Search(
                         namespace, vectors.get(), 10, tags, filter, Double.NEGATIVE_INFINITY, minIndex, false);
         };
+    }
+
+    /** Returns {@code length} bytes of words from {@code minRank} on, out of 20,000 with a Zipf distribution. */
+    private byte[] drawWords(int minRank, int length) {
+        StringBuilder text = new StringBuilder();
+        while (text.length() < length) {
+            int rank = (int) (minRank * Math.pow(20_000.0 / minRank, random.nextDouble()));
+            for (int number = 301 * rank; number > 0; number /= 18) {
+                text.append((char) ('a' + number % 18));
+            }
+            text.append(' ');
+        }
+        return toBytes(text.substring(0, length));
     }
 
     private List<byte[]> drawTag() {
