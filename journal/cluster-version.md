@@ -13,8 +13,13 @@ disks. That last rule alone gives the safety: every message carries its sender's
 nodes and earlier builds refuse each other, which is a partition. What "all members" gave is availability and a clear answer, and both moved into the command: it sets the first mark only if every
 node has recently reported a capable build, and answers only when every mark is durable.
 
-The price: a node that goes back within the milliseconds between the check and the arrival of the mark is cut off until it is upgraded again. And a disk that `node init`
-formats for an existing cluster of version 1, all of whose nodes are stopped, finalizes that cluster.
+The price: a node that goes back within the milliseconds between the check and the arrival of the mark is cut off until it is upgraded again.
+
+**`init-node` takes the mark from the node's file.** It first marked every disk, and so finalized an existing cluster of version 1 whose nodes were all stopped. It cannot ask them. Never marking would
+start every new deployment at version 1. A marker file beside the configuration proves nothing, since the release ignores it. `"version": 2` in the configuration does: the release refuses that file, so it has never run such a cluster.
+
+**A lagging node does not claim the cluster's version.** The command returns when all disks are marked, and a follower that had not applied the entry yet answered `UPGRADE_REQUIRED`, which no client retries.
+A node that is marked, or serves no recalls and so may have heard no peer, now answers `REPLICA_BEHIND`.
 
 **The version is a field of the replicated settings, not an entry type.** The settings already change on an idle engine at one index, and travel in the snapshot's summary and the digest. A new
 cluster's first entry carries version 2, so it has no window at version 1 and no index moves. The snapshot's metadata repeats it, only so that a backup's header can

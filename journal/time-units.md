@@ -23,6 +23,10 @@ settings already had ranges, and names or suffixes with their unit.
   must stay valid, and the check uses the inclusive bound, so that a client and a node agree on every value.
 - `now_seconds - 30 days in milliseconds` is negative, and as a lower bound matches everything. The check uses the magnitude.
 
+**A date's digits.** `{"created_at_ms":{"gt":20270110}}` passed as 5.6 hours after the epoch, and so matched every memory. The check now refuses
+ranges, not valid dates: a client sends `gt 20270131` as `gte 20270132`. Years begin at 2010, because 2000 is a common small time in tests.
+`yyMMdd` and days since the epoch stay undetected. The 12- and 14-digit forms cost four months of 1976 and the years 2606 to 2635.
+
 **Cost.** Times from 2 January to 26 April 1970 cannot be given. An export that holds a time in seconds needs a
 correction before its import.
 

@@ -2,8 +2,10 @@ package io.relaymem.cli;
 
 import static io.relaymem.cli.Commands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
@@ -15,8 +17,11 @@ import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.cluster.support.Polling;
+import io.relaymem.consensus.port.HardState;
 import io.relaymem.server.Node;
 import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.storage.NodeStorage;
+import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,10 +34,17 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code fleet init-node} for three hosts that are loopback addresses. Their nodes run in this process. */
 class NodeInitializationTest {
     private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
+    private static final JsonNode VERSION_2_REQUEST = JsonNodeFactory.instance
+            .objectNode()
+            .put("namespace", "u1")
+            .put("request_id", "forget-by-id")
+            .set("filter", JsonNodeFactory.instance.objectNode().put("id", "m9"));
 
     private final Map<Integer, Node> nodesById = new HashMap<>();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
@@ -166,6 +178,67 @@ class NodeInitializationTest {
         Polling.retryAdminCall(ClusterFixture.TIMEOUT, () -> createAdmin(2).declareCurrent());
 
         waitUntilAllCurrent();
+    }
+
+    @Test
+    void newClusterStartsAtTheNewestVersion() {
+        NODE_IDS.forEach(nodeId -> initializeNode(nodeId).requireOutput());
+        NODE_IDS.forEach(this::startNode);
+
+        assertThat(sendUntilSuccess(1, "forget-all", VERSION_2_REQUEST)
+                        .path("count")
+                        .asInt(-1))
+                .isZero();
+    }
+
+    @Test
+    void diskForAClusterOfAnEarlierReleaseFinalizesNoUpgrade() {
+        for (int nodeId : NODE_IDS) {
+            editConfig(nodeId, config -> config.put("version", 1));
+        }
+        for (int nodeId : List.of(1, 2)) {
+            NodeStorage.formatDirectory(
+                    new LocalDisk(),
+                    NodeConfigFile.readConfig(getConfigFile(nodeId)).toStorageConfig(),
+                    HardState.INITIAL,
+                    _ -> {});
+        }
+
+        initializeNode(3).requireOutput();
+        NODE_IDS.forEach(this::startNode);
+        waitUntilAllCurrent();
+        sendUntilSuccess(3, "remember", MemoryRequests.createRemember("m1", "acknowledged"));
+
+        for (int nodeId : NODE_IDS) {
+            assertThatThrownBy(() -> sendUntilSuccess(nodeId, "forget-all", VERSION_2_REQUEST))
+                    .hasMessageContaining("this cluster has version 1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void nodeThatMayLagBehindTheClusterVersionRefusesWithARetryableError(boolean isDiskMarked) {
+        // Without a majority, a node cannot verify its revoked tokens, and refuses every token.
+        editConfig(1, config -> config.withObject("/security").remove("tokens_file"));
+        if (isDiskMarked) {
+            initializeNode(1).requireOutput();
+        }
+        startNode(1);
+
+        Polling.waitUntil(
+                "node 1 to refuse the request for its cluster version",
+                ClusterFixture.TIMEOUT,
+                () -> createAdmin(1).findStatus().isPresent()
+                        && sendVersion2Request().contains("cluster version 2"));
+
+        assertThat(sendVersion2Request()).contains("REPLICA_BEHIND");
+    }
+
+    private String sendVersion2Request() {
+        return createAdmin(1)
+                .post("/v1/forget-all", VERSION_2_REQUEST.toString())
+                .parseJson()
+                .toString();
     }
 
     private void waitUntilAllCurrent() {

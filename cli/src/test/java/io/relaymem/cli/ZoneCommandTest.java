@@ -231,6 +231,11 @@ class ZoneCommandTest {
             {"zones":{"1":"a,b"}}      | a zone's name must have
             {"drained_zones":[null]}   | a zone's name must have
             {"zone":"a"}               | unknown key
+            {"zones":["a"]}            | zones: expected an object
+            {"zones":{"1":{}}}         | zones.1: expected a string
+            {"zones":{"one":"a"}}      | zones: expected an integer, got one
+            {"drained_zones":"a"}      | drained_zones: expected an array
+            {"drained_zones":[["a"]]}  | drained_zones[0]: expected a string
             []                         | expected a JSON object
             """)
     void refusesAnInvalidChange(String body, String expectedMessage) {

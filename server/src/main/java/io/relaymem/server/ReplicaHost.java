@@ -92,6 +92,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private volatile @Nullable NodeCore core;
     private volatile long fileMaxMemoryBytes;
     private volatile boolean quarantined;
+    private volatile boolean isDiskMarked;
 
     /** Has the addresses of {@link #appliedGenerations}. */
     private volatile NodeConfig config;
@@ -280,6 +281,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     }
 
     @Override
+    public boolean mayLagBehindClusterVersion() {
+        return isDiskMarked || !getView().servesRecalls();
+    }
+
+    @Override
     public void submitWrite(WriteSubmission write) {
         idleDetector.recordRequest();
         getReplica().submitWrite(write);
@@ -357,6 +363,9 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         }
         long waitNanos = replica.poll();
         quarantined = replica.getState().isQuarantined();
+        if (!isDiskMarked && replica.getState().getHardState().diskVersion() == NodeVersions.NEWEST_VERSION) {
+            isDiskMarked = true;
+        }
         return idleDetector.canPostponeTimers(config.nodeId(), replica.getView(), waitNanos, MonotonicClock.getNanos())
                 ? WakeupGrid.computeDelayNanos(Instant.now(), IdleDetector.WAKEUP_INTERVAL_NANOS)
                 : waitNanos;

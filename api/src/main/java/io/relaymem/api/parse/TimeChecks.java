@@ -17,6 +17,14 @@ public final class TimeChecks {
     private static final long MIN_TIME_IN_SECONDS = 100_000_000L;
     private static final long MAX_TIME_IN_SECONDS = 9_999_999_999L;
 
+    /** Includes every date as yyyyMMdd, and ends where the seconds begin. */
+    private static final long MIN_EIGHT_DIGIT_NUMBER = 10_000_000L;
+
+    // The years by which yyyy, yyyyMM, yyyyMMddHHmm and yyyyMMddHHmmss are recognized, with the divisor of each form.
+    private static final int MIN_YEAR = 2010;
+    private static final int MAX_YEAR = 2099;
+    private static final long[] YEAR_DIVISORS = {1, 100, 100_000_000L, 10_000_000_000L};
+
     /** The year 1973 in nanoseconds, and 5138 in microseconds. */
     private static final long MIN_TIME_IN_NANOSECONDS = 100_000_000_000_000_000L;
 
@@ -69,9 +77,19 @@ public final class TimeChecks {
     /** A negative time results if a program subtracts a duration of a finer unit from the present time. */
     private static boolean hasOtherUnit(long timeMs) {
         long magnitude = getMagnitude(timeMs);
-        return (magnitude >= MIN_TIME_IN_SECONDS && magnitude <= MAX_TIME_IN_SECONDS)
+        return isCalendarDate(timeMs)
+                || (magnitude >= MIN_TIME_IN_SECONDS && magnitude <= MAX_TIME_IN_SECONDS)
                 || (magnitude > Limits.MAX_TIME_MS + 1
                         && LongStream.of(OPEN_BOUNDS).noneMatch(bound -> Math.abs(magnitude - bound) <= 2));
+    }
+
+    private static boolean isCalendarDate(long number) {
+        for (long divisor : YEAR_DIVISORS) {
+            if (number >= MIN_YEAR * divisor && number < (MAX_YEAR + 1) * divisor) {
+                return true;
+            }
+        }
+        return number >= MIN_EIGHT_DIGIT_NUMBER && number < MIN_TIME_IN_SECONDS;
     }
 
     private static long getMagnitude(long timeMs) {
@@ -85,6 +103,9 @@ public final class TimeChecks {
     private static String describeTime(long timeMs) {
         if (!hasOtherUnit(timeMs)) {
             return Long.toString(timeMs);
+        }
+        if (isCalendarDate(timeMs)) {
+            return timeMs + ", which looks like the digits of a date";
         }
         long magnitude = getMagnitude(timeMs);
         String finerUnit = magnitude < MIN_TIME_IN_NANOSECONDS ? "microseconds" : "nanoseconds";

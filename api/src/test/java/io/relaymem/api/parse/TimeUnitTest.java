@@ -21,6 +21,14 @@ class TimeUnitTest {
 
     @ParameterizedTest
     @CsvSource({
+        "2027, the digits of a date",
+        "202701, the digits of a date",
+        "20270110, the digits of a date",
+        "20271231, the digits of a date",
+        "19700101, the digits of a date",
+        "99991231, the digits of a date",
+        "202701101540, the digits of a date",
+        "20270110154000, the digits of a date",
         "1796986102, seconds",
         "946684800, seconds",
         "-795013898, seconds",
@@ -49,6 +57,8 @@ class TimeUnitTest {
                 -1,
                 0,
                 1000,
+                2000,
+                3_600_000,
                 315_532_800_000L,
                 1_796_986_102_373L,
                 253_402_300_799_999L,

@@ -133,7 +133,7 @@ public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory,
 
     private NodeConfig createConfig(FleetCluster cluster, UUID clusterId, int nodeId, SecurityConfig security) {
         return new NodeConfig(
-                NodeConfig.VERSION,
+                NodeConfig.NEWEST_VERSION,
                 cluster.name(),
                 clusterId,
                 SECRET_FILE,

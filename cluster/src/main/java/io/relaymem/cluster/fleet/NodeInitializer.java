@@ -40,7 +40,8 @@ public final class NodeInitializer {
         });
         // Below three nodes, no quorum could verify a disk.
         DiskStatus status = config.nodes().size() < 3 ? DiskStatus.CURRENT : DiskStatus.UNVERIFIED;
-        HardState hardState = HardState.FORMATTED
+        HardState hardState = HardState.INITIAL
+                .withDiskVersion(findClusterVersion(config, backup))
                 .withStatusAtMost(status)
                 .withGenerations(NodeAddress.collectGenerations(config.nodes()));
         if (backup == null) {
@@ -50,6 +51,15 @@ public final class NodeInitializer {
             backup.readHeader().requireDimension(config.settings().dimension());
             NodeRestorer.restoreBackup(config.toStorageConfig(), hardState, backup);
         }
+    }
+
+    /** A mark spreads to all peers, so one above the cluster's version would finalize its upgrade. */
+    private static int findClusterVersion(NodeConfig config, @Nullable BackupFile backup) {
+        return backup == null
+                ? config.version()
+                : Math.max(
+                        config.version(),
+                        backup.readHeader().snapshot().metadata().clusterVersion());
     }
 
     /** Uses no TLS, because a TLS port answers that with an HTTP error, whichever authority signed its certificate. */

@@ -31,8 +31,11 @@ public record NodeConfig(
         List<DialOverride> dialOverrides,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FleetMembership fleet,
         SecurityConfig security) {
-    /** The version of the file format. */
+    /** The {@code version} of a file that every release reads. Its cluster may have any cluster version. */
     public static final int VERSION = 1;
+
+    /** The {@code version} of a file whose cluster had cluster version 2 from its creation. Earlier releases refuse it. */
+    public static final int NEWEST_VERSION = 2;
 
     public NodeConfig {
         ConfigChecks.requireValue("cluster_name", clusterName);

@@ -9,7 +9,7 @@ public final class NodeConfigFile {
     /** Reads {@code file}. Relative paths in it are relative to its directory. */
     public static NodeConfig readConfig(Path file) {
         return RecordFiles.readRecord(
-                        file, NodeConfig.class, tree -> RecordFiles.checkVersion(file, tree, NodeConfig.VERSION))
+                        file, NodeConfig.class, tree -> RecordFiles.checkVersion(file, tree, NodeConfig.NEWEST_VERSION))
                 .resolvePaths(file.toAbsolutePath().resolveSibling(""));
     }
 

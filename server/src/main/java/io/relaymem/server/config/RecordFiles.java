@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
@@ -18,9 +19,11 @@ import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -101,10 +104,11 @@ public final class RecordFiles {
         }
     }
 
-    public static void checkVersion(Path file, JsonNode tree, int expectedVersion) {
-        if (tree.path("version").intValue() != expectedVersion) {
-            throw new ConfigException(
-                    "%s: version must be %d, got %s".formatted(file, expectedVersion, tree.get("version")));
+    public static void checkVersion(Path file, JsonNode tree, int newestVersion) {
+        int version = tree.path("version").intValue();
+        if (version < 1 || version > newestVersion) {
+            String expected = newestVersion == 1 ? "1" : "from 1 to " + newestVersion;
+            throw new ConfigException("%s: version must be %s, got %s".formatted(file, expected, tree.get("version")));
         }
     }
 
@@ -150,6 +154,25 @@ public final class RecordFiles {
         if (error instanceof InvalidFormatException invalid && INTEGER_TYPES.contains(invalid.getTargetType())) {
             return "expected an integer, got " + invalid.getValue();
         }
-        return error.getCause() instanceof ConfigException cause ? cause.getMessage() : error.getOriginalMessage();
+        if (error.getCause() instanceof ConfigException cause) {
+            return cause.getMessage();
+        }
+        return error instanceof MismatchedInputException mismatch && mismatch.getTargetType() != null
+                ? "expected " + describeType(mismatch.getTargetType())
+                : error.getOriginalMessage();
+    }
+
+    /** Names the JSON form of {@code type}, because Jackson's messages name Java classes. */
+    private static String describeType(Class<?> type) {
+        if (INTEGER_TYPES.contains(type)) {
+            return "an integer";
+        } else if (type == boolean.class || type == Boolean.class) {
+            return "true or false";
+        } else if (type == UUID.class) {
+            return "a UUID";
+        } else if (type.isArray() || Collection.class.isAssignableFrom(type)) {
+            return "an array";
+        }
+        return type.isRecord() || Map.class.isAssignableFrom(type) ? "an object" : "a string";
     }
 }

@@ -6,7 +6,6 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteRequest;
-import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.api.parse.RequestKind;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
@@ -82,8 +81,7 @@ public final class RequestScheduler {
     public void requireClusterVersion(Request request) {
         String feature = request instanceof WriteRequest write ? write.findVersion2Feature() : null;
         if (feature != null) {
-            RequestErrors.requireClusterVersion(
-                    replica.getEngine().getSettings().clusterVersion(), 2, feature);
+            replica.requireClusterVersion(2, feature);
         }
     }
 

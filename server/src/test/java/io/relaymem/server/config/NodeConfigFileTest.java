@@ -43,7 +43,7 @@ class NodeConfigFileTest {
             data_dir       | dataDir            | unknown key "dataDir"
             peer_port      | pear_port          | unknown key "nodes[0].pear_port"
             "data"         | null               | data_dir is required
-            "version": 1   | "version": 2       | version must be 1, got 2
+            "version": 1   | "version": 3       | version must be from 1 to 2, got 3
             "node_id": 1   | "node_id": 2       | node_id must be from 1 to 1, got 2
             "resp_port": 1 | "resp_port": 70000 | resp_port must be from 1 to 65535, got 70000
             500            | "soon"             | settings.lease_ms: expected an integer, got soon
