@@ -100,6 +100,17 @@ test("plots refused requests as errors", async () => {
   assert.equal(await page.evaluate(hasValueAboveZero, "secondary"), true);
 });
 
+test("shows the largest and the busiest namespaces and the quotas, with names as text", async () => {
+  const namespace = "<i>large</i>";
+  await postJson("/v1/remember", { namespace, id: "m", request_id: "r", text: "x".repeat(5000) });
+  await postJson("/v1/quota", { prefix: "<i>", max_bytes: 1_234_567 });
+  await page.reload();
+
+  await waitForText("#largest tr:first-child", namespace);
+  await waitForText("#busiest", namespace);
+  await waitForText("#quotas", "1,234,567");
+});
+
 test("computes the rate and p99 of an interval, and neither across a restart", async () => {
   const summaries = await page.evaluate(async () => {
     const { summarizeInterval } = await import("/dashboard/metrics.js");

@@ -20,7 +20,8 @@ public enum ErrorCode {
     RECOVERING(503, true),
     REPLICA_BEHIND(503, true),
     OUTCOME_UNKNOWN(504, true),
-    MEMORY_FULL(507, false);
+    MEMORY_FULL(507, false),
+    QUOTA_EXCEEDED(507, false);
 
     private final int httpStatus;
     private final boolean retryable;
@@ -36,5 +37,10 @@ public enum ErrorCode {
 
     public boolean isRetryable() {
         return retryable;
+    }
+
+    /** Returns whether the write was refused for its size, and stored nothing, not even its request id. */
+    public boolean isStorageLimit() {
+        return this == MEMORY_FULL || this == QUOTA_EXCEEDED;
     }
 }

@@ -20,6 +20,8 @@ import io.relaymem.cli.option.PhaseConverter;
 import io.relaymem.cli.output.ErrorReporter;
 import io.relaymem.cli.security.CertificateCommand;
 import io.relaymem.cli.security.TokenCommand;
+import io.relaymem.cli.usage.QuotaCommand;
+import io.relaymem.cli.usage.UsageCommand;
 import io.relaymem.cluster.option.ArgumentRules;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.simulator.SimulateCommand;
@@ -63,6 +65,8 @@ import picocli.CommandLine.Model.OptionSpec;
             MigrateCommand.class,
             LeaderCommand.class,
             RecoverCommand.class,
+            UsageCommand.class,
+            QuotaCommand.class,
             CompactCommand.class,
             BackupCommand.class,
             TokenCommand.class,

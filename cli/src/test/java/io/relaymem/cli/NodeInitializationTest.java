@@ -14,6 +14,7 @@ import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.fleet.FleetQuotas;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.cluster.support.Polling;
@@ -212,6 +213,8 @@ class NodeInitializationTest {
         for (int nodeId : NODE_IDS) {
             assertThatThrownBy(() -> sendUntilSuccess(nodeId, "forget-all", VERSION_2_REQUEST))
                     .hasMessageContaining("this cluster has version 1");
+            assertThatThrownBy(() -> sendUntilSuccess(nodeId, "quota", FleetQuotas.createChange("", 1L, null)))
+                    .hasMessageContaining("UPGRADE_REQUIRED: a quota needs cluster version 2");
         }
     }
 

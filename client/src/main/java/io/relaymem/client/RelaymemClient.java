@@ -109,6 +109,14 @@ public final class RelaymemClient implements AutoCloseable {
         return Discovery.fetchStatus(refresher.listAddresses(), options, knownClusters);
     }
 
+    /** Returns the operations on usage and quotas. */
+    public UsageClient getUsageClient() {
+        return new UsageClient(
+                () -> Discovery.discoverClusters(refresher.listAddresses(), options, knownClusters),
+                options,
+                knownClusters);
+    }
+
     /** Returns the id of the cluster that owns {@code slot}. */
     public String fetchClusterId(int slot) {
         return Discovery.fetchStatus(findOwner(slot).nodes(), options, knownClusters)

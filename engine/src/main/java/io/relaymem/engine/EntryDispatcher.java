@@ -8,6 +8,7 @@ import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -85,6 +86,8 @@ final class EntryDispatcher {
         boolean isWithinLimits = usage.reserveGrowth(task, state.getSettings());
         boolean mayChangeVersion2Ids = lastVersion2Index > state.getAppliedIndex() || progress.canVersion2IdsShrink();
         task.isSerial = !isWithinLimits || mayChangeVersion2Ids;
+        task.totalCheck = state.getQuotas().reserveGrowth(command);
+        task.isSerial |= task.totalCheck != null;
         addTask(task);
     }
 
@@ -139,6 +142,14 @@ final class EntryDispatcher {
             state.getWallOffset().setOffsetMs(offsetMs, timestampMs);
             progress.publishIndex(submittedIndex);
             state.getStores().forEach(MemoryStore::publishChanges);
+            return true;
+        });
+    }
+
+    /** No task is pending. */
+    void changeQuota(ByteBuffer payload) {
+        var _ = partitions.runExclusively(() -> {
+            state.getQuotas().applyEntry(payload);
             return true;
         });
     }

@@ -6,6 +6,11 @@ import io.relaymem.api.HashSlots;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
+import io.relaymem.engine.quota.NamespaceUsage;
+import io.relaymem.engine.quota.QuotaChange;
+import io.relaymem.engine.quota.QuotaTable;
+import io.relaymem.engine.quota.Quotas;
+import io.relaymem.engine.quota.UsageScan;
 import io.relaymem.engine.snapshot.SnapshotLoader;
 import io.relaymem.engine.snapshot.SnapshotPlanner;
 import io.relaymem.engine.store.EngineState;
@@ -123,11 +128,15 @@ public final class MemoryEngine implements AutoCloseable {
         }
     }
 
-    /** Applies a result of {@link #encodeSettings} or {@link Settings#encodeChange} to an idle engine. */
+    /** Applies a result of {@link #encodeSettings}, {@link Settings#encodeChange} or {@link QuotaChange#encodeEntry} to an idle engine. */
     public void applySettings(long index, ByteBuffer buffer, int offset, int length) {
         requireIdle();
         ByteBuffer payload = buffer.slice(offset, length).order(LITTLE_ENDIAN);
-        beginEntry(index).setSettings(getSettings().applyEntry(payload, getAppliedIndex() == 0));
+        if (Quotas.isQuotaEntry(payload)) {
+            beginEntry(index).changeQuota(payload);
+        } else {
+            beginEntry(index).setSettings(getSettings().applyEntry(payload, getAppliedIndex() == 0));
+        }
         pollEntries();
     }
 
@@ -184,6 +193,20 @@ public final class MemoryEngine implements AutoCloseable {
     /** Returns the settings in force. */
     public Settings getSettings() {
         return getState().getSettings();
+    }
+
+    /** Returns the quotas in force. Any thread may call this. */
+    public QuotaTable getQuotas() {
+        return getState().getQuotas().getTable();
+    }
+
+    /** Passes the size of each namespace with {@code prefix} to {@code visitor}. Any thread may call this, and the next method. */
+    public void scanUsage(byte[] prefix, Consumer<NamespaceUsage> visitor) {
+        getState().getStores().forEach(memories -> UsageScan.visitNamespaces(memories, prefix, visitor));
+    }
+
+    public NamespaceUsage readUsage(byte[] namespace) {
+        return UsageScan.readNamespace(getState().findStore(namespace), namespace);
     }
 
     /** Returns this node's configured settings. */

@@ -9,6 +9,8 @@ import io.relaymem.engine.format.MemoryBody;
 import io.relaymem.engine.format.Mutation;
 import io.relaymem.engine.query.FilteredDeletion;
 import io.relaymem.engine.query.MetadataPatch;
+import io.relaymem.engine.quota.Quotas;
+import io.relaymem.engine.quota.TotalCheck;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
@@ -273,6 +275,17 @@ final class Transaction {
             memory.createdAtMs = wallClockMs;
         }
         memory.updatedAtMs = given.updatedAtMs() == MemoryTimes.NOT_GIVEN ? wallClockMs : given.updatedAtMs();
+    }
+
+    /** Returns the quota that {@link #storeChanges} would exceed, or null. */
+    Quotas.@Nullable Violation findQuotaViolation(@Nullable TotalCheck totalCheck) {
+        if (state.getQuotas().isEmpty()) {
+            return null;
+        }
+        long namespaceBytes = namespace == NULL ? 0 : memories.countBytes(namespace);
+        return state.getQuotas()
+                .findViolation(
+                        command.namespace(), namespaceBytes, computeGrowth().logicalBytes(), totalCheck);
     }
 
     /** Returns the effect that {@link #storeChanges} would have. */

@@ -9,6 +9,7 @@ import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Uuid7;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 
 /** The outcome of applying a write. The codes are stored and sent to peers. Only the first three are remembered. */
@@ -23,7 +24,10 @@ public enum WriteStatus {
     OVERLOADED,
     INVALID_COMMAND,
     /** From cluster version 2. */
-    METADATA_TOO_LARGE;
+    METADATA_TOO_LARGE,
+    /** From cluster version 2, like the next. The count is the length of the quota's prefix. */
+    QUOTA_EXCEEDED,
+    TOTAL_QUOTA_EXCEEDED;
 
     /** A correct cluster clock evicts no UUIDv7 that is younger. */
     private static final int MIN_EVICTED_AGE_SECONDS = 300;
@@ -73,6 +77,14 @@ public enum WriteStatus {
                                                 + " is not a UUIDv7, so the fingerprints of such ids count too;"
                                                 + " if request_ids.fingerprint_bytes in the status is large, send UUIDv7 ids"
                                         : ""));
+            case QUOTA_EXCEEDED, TOTAL_QUOTA_EXCEEDED ->
+                new RequestException(
+                        ErrorCode.QUOTA_EXCEEDED,
+                        "the write to namespace %s would exceed the %s of the quota for prefix %s; forget memories or raise the quota"
+                                .formatted(
+                                        quoteText(request.namespace()),
+                                        this == QUOTA_EXCEEDED ? "max_bytes" : "max_total_bytes",
+                                        quoteText(Arrays.copyOf(request.namespace(), count))));
             case OVERLOADED ->
                 new RequestException(
                         ErrorCode.OVERLOADED,

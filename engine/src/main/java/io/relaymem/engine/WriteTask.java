@@ -2,6 +2,8 @@ package io.relaymem.engine;
 
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.offheap.Prefetcher;
+import io.relaymem.engine.quota.Quotas;
+import io.relaymem.engine.quota.TotalCheck;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.EvictionPolicy;
 import io.relaymem.engine.store.FirstResult;
@@ -29,6 +31,11 @@ final class WriteTask extends ApplyTask {
     private static final int MAX_EVICTION_BATCH_COUNT = 512;
 
     final int slot;
+
+    /** Null unless the write could exceed the total of a quota, in which case it is serial. */
+    @Nullable
+    TotalCheck totalCheck;
+
     private final long epoch;
     private final UnsafeBuffer encodedCommand;
     private final @Nullable Consumer<ApplyResult> callback;
@@ -139,7 +146,10 @@ final class WriteTask extends ApplyTask {
             transaction = new Transaction(state, memories, prepared, index, timestampMs);
             status = transaction.stageChanges();
             if (transaction.hasStagedChanges()) {
-                if (isSerial && !canStoreChanges(state, command, transaction)) {
+                Quotas.Violation violation = transaction.findQuotaViolation(totalCheck);
+                if (violation != null) {
+                    return createResult(violation.status(), violation.prefixLength());
+                } else if (isSerial && !canStoreChanges(state, command, transaction)) {
                     status = WriteStatus.MEMORY_FULL;
                     transaction.discardChanges();
                 } else {

@@ -172,7 +172,7 @@ final class InterleavingTest {
                 results::add);
     }
 
-    private static void runRandomStep(MemoryEngine engine, SplittableRandom random) {
+    static void runRandomStep(MemoryEngine engine, SplittableRandom random) {
         switch (random.nextInt(6)) {
             case 0 -> engine.pollEntries();
             case 1 -> engine.freeGarbage();

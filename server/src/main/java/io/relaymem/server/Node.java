@@ -89,6 +89,7 @@ public final class Node implements AutoCloseable {
         LoopLoadMonitor.balanceLoops(processors, config.settings().hasDedicatedReplicaLoop());
         List<RequestCounters> counters =
                 processors.stream().map(RequestProcessor::getCounters).toList();
+        counters.forEach(loopCounters -> host.getUsageService().addSampler(loopCounters.getNamespaceSampler()));
         gracefulStop = new GracefulStop(host, processors, budget);
         operatorEndpoints =
                 new OperatorEndpoints(host, host, new NodeMetrics(counters, budget, events), security.getTokens());

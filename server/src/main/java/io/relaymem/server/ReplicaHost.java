@@ -41,6 +41,7 @@ import io.relaymem.server.security.TokenStore;
 import io.relaymem.server.status.EventCounters;
 import io.relaymem.server.status.NodeReport;
 import io.relaymem.server.status.StatusSource;
+import io.relaymem.server.usage.UsageService;
 import io.relaymem.server.zone.ZoneStore;
 import java.time.Instant;
 import java.util.List;
@@ -89,6 +90,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private final NodeReports probeReports;
     private final @Nullable UUID restoreSourceId;
     private final ZoneStore zoneStore;
+    private final UsageService usageService = new UsageService(this);
     private volatile @Nullable NodeCore core;
     private volatile long fileMaxMemoryBytes;
     private volatile boolean quarantined;
@@ -252,6 +254,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     }
 
     @Override
+    public UsageService getUsageService() {
+        return usageService;
+    }
+
+    @Override
     public ClusterView getView() {
         return isLoaded() ? getReplica().getView().resolveAt(MonotonicClock.getNanos()) : LOADING_VIEW;
     }
@@ -336,6 +343,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                                     "another change of the settings committed first; this one is safe to repeat")
                             : outcome);
         });
+    }
+
+    @Override
+    public void submitSettingsEntry(byte[] payload, Consumer<MaintenanceOutcome> callback) {
+        getReplica().changeSettings(payload, callback);
     }
 
     @Override

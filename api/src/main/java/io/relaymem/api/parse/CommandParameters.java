@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The body of an operator's command: a JSON object of booleans, integers and strings. An empty body has no fields. */
 public final class CommandParameters {
@@ -47,6 +48,10 @@ public final class CommandParameters {
             throw RequestErrors.createMismatch(name, "from " + minimum + " to " + maximum, value);
         }
         return (int) value;
+    }
+
+    public @Nullable Long findLong(String name) {
+        return (Long) valuesByName.get(name);
     }
 
     public long requireLong(String name) {

@@ -203,7 +203,7 @@ final class Importer {
                 // A checkpoint after the earlier lines is right only if they need no repeat, and no later line is an
                 // earlier run's.
                 boolean canTruncate = repeats.isEmpty() && !write.isRepeat() && interruptedWindow == null;
-                if (e.getCode() == ErrorCode.MEMORY_FULL && !overwrite && (canTruncate || !isResumable)) {
+                if (e.getCode().isStorageLimit() && !overwrite && (canTruncate || !isResumable)) {
                     var _ = saveWindow.test(ImportWindow.createEmptyWindow(write.lineNumber() - 1));
                     undoWrites(writes.subList(i, writes.size()), results.subList(i, writes.size()));
                 }
@@ -281,7 +281,7 @@ final class Importer {
             windowOutcomes.put(write.lineNumber(), result.join().index());
         } else if (code == ErrorCode.VERSION_MISMATCH) {
             windowOutcomes.put(write.lineNumber(), ImportWindow.KEPT);
-        } else if (code == ErrorCode.MEMORY_FULL) {
+        } else if (code.isStorageLimit()) {
             windowOutcomes.put(write.lineNumber(), ImportWindow.REJECTED);
         }
     }

@@ -3,8 +3,10 @@ package io.relaymem.cli.output;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.cli.data.TerminalText;
 import io.relaymem.cluster.ClusterException;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -20,6 +22,23 @@ public final class ReportOutput {
 
     public void printReport(JsonNode jsonReport, String textReport) {
         command.commandLine().getOut().println(json ? jsonReport.toString() : textReport);
+    }
+
+    /** Prints {@code rows} as the array {@code key}, or as a table of their {@code columnKeys}, in which users' text is quoted. */
+    public void printRows(String key, List<String> columnKeys, List<ObjectNode> rows) {
+        printReport(
+                JsonNodeFactory.instance.objectNode().putPOJO(key, rows),
+                TextReports.formatTable(
+                        columnKeys.stream()
+                                .map(column -> column.toUpperCase(Locale.ROOT))
+                                .toList(),
+                        rows.stream()
+                                .map(row -> columnKeys.stream()
+                                        .map(column -> row.hasNonNull(column)
+                                                ? TerminalText.escapeControls(
+                                                        row.get(column).toString())
+                                                : "-")
+                                        .toList())));
     }
 
     /** With {@code --json}, progress goes to standard error, so that standard output is one JSON object. */

@@ -46,7 +46,13 @@ public final class Discovery {
     /** Returns the status of the first of {@code nodes} that answers and that {@code knownClusters} admits. */
     public static JsonNode fetchStatus(
             List<InetSocketAddress> nodes, ClientOptions options, KnownClusters knownClusters) {
-        return queryAnyNode(nodes, options, knownClusters::admitCluster, Discovery::parseStatus, "MEM.STATUS");
+        return fetchJson(nodes, options, knownClusters, "MEM.STATUS");
+    }
+
+    /** Like {@link #fetchStatus}, for any idempotent {@code command} that replies with JSON. It throws an error that is not retryable. */
+    public static JsonNode fetchJson(
+            List<InetSocketAddress> nodes, ClientOptions options, KnownClusters knownClusters, String... command) {
+        return queryAnyNode(nodes, options, knownClusters::admitCluster, Discovery::parseJson, command);
     }
 
     private static <T> T queryAnyNode(
@@ -91,12 +97,19 @@ public final class Discovery {
         }
     }
 
-    private static JsonNode parseStatus(String replies) throws IOException {
-        String status = replies.lines()
-                .filter(line -> line.startsWith("{"))
+    private static JsonNode parseJson(String replies) throws IOException {
+        String reply = replies.lines()
+                .filter(line -> line.startsWith("{") || line.startsWith("-"))
                 .findFirst()
-                .orElseThrow(() -> new IOException("the reply to MEM.STATUS is not a JSON object"));
-        return new ObjectMapper().readTree(status);
+                .orElseThrow(() -> new IOException("the reply is not a JSON object"));
+        if (reply.startsWith("{")) {
+            return new ObjectMapper().readTree(reply);
+        }
+        Refusal refusal = RespReplies.parseError(reply.substring(1));
+        if (refusal.code().isRetryable()) {
+            throw new IOException(refusal.code() + ": " + refusal.message());
+        }
+        throw new RequestException(refusal.code(), refusal.message());
     }
 
     static List<ClusterLayout> parseNodeTable(String replies) throws IOException {

@@ -196,7 +196,8 @@ public final class AdminClient implements MigrationTarget {
         return sendRequest(HttpRequest.newBuilder(baseUri.resolve(path)).timeout(GET_TIMEOUT));
     }
 
-    private AdminResponse postCommand(String path, String json) {
+    /** Like {@link #post}, after a check of the node's identity. */
+    public AdminResponse postCommand(String path, String json) {
         if (expectedIdentity != null) {
             var _ = getStatus();
         }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import io.relaymem.api.Credentials;
+import io.relaymem.api.ErrorCode;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.admin.AdminException;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +134,48 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
 
     public NodeStatus finalizeUpgrade() {
         return Polling.retryAdminCall(RETRY_TIMEOUT, () -> selectNode().finalizeUpgrade());
+    }
+
+    /** Sends an idempotent request to the best node that answers, also repeatedly, and returns the successful reply. */
+    public JsonNode postCommand(String path, JsonNode body) {
+        return Polling.retryAdminCall(
+                RETRY_TIMEOUT,
+                () -> selectNode().postCommand(path, body.toString()).requireSuccess());
+    }
+
+    /** Like {@link #postCommand}, for a GET request. */
+    public JsonNode fetchJson(String path) {
+        return Polling.retryAdminCall(
+                RETRY_TIMEOUT, () -> selectNode().get(path).requireSuccess());
+    }
+
+    /** Sends an idempotent request to each node that serves recalls, and returns their replies, of which there is at least one. */
+    public List<JsonNode> postToServingNodes(String path, JsonNode body) {
+        return Polling.retryAdminCall(RETRY_TIMEOUT, () -> {
+            ClusterHealth health = queryAnsweringCluster();
+            List<NodeStatus> serving =
+                    health.statuses().stream().filter(NodeStatus::servesRecalls).toList();
+            if (serving.isEmpty()) {
+                throw new AdminException(ErrorCode.NO_QUORUM.name(), "no node serves recalls", true);
+            }
+            return ParallelTasks.mapAll(
+                    serving,
+                    serving.size(),
+                    status -> createClient(status.node(), () -> requireClusterId(health))
+                            .post(path, body.toString())
+                            .requireSuccess());
+        });
+    }
+
+    /** Applies {@code task} to each of {@code clusters}. All finish before a failure is thrown, with the name of its cluster. */
+    public static <T> List<T> mapClusters(List<ClusterAdmin> clusters, Function<ClusterAdmin, T> task) {
+        return ParallelTasks.mapAll(clusters, QUERY_CONCURRENCY, cluster -> {
+            try {
+                return task.apply(cluster);
+            } catch (ClusterException e) {
+                throw new ClusterException("cluster " + cluster.getName() + ": " + e.getMessage(), e);
+            }
+        });
     }
 
     /** Returns every node by its name in reports. */

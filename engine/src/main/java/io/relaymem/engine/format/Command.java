@@ -100,10 +100,15 @@ public record Command(
 
     /** Returns the {@link #slot} of an encoded command. For a malformed one, it returns any slot. */
     public static int readSlot(UnsafeBuffer input) {
+        return HashSlots.computeSlot(readNamespace(input));
+    }
+
+    /** Returns the {@link #namespace} of an encoded command. For a malformed one, it is empty. */
+    public static byte[] readNamespace(UnsafeBuffer input) {
         if (input.capacity() < HEADER_BYTES || input.getChar(NAMESPACE_LENGTH) > input.capacity() - HEADER_BYTES) {
-            return 0;
+            return new byte[0];
         }
-        return HashSlots.computeSlot(Buffers.copyRange(input, HEADER_BYTES, input.getChar(NAMESPACE_LENGTH)));
+        return Buffers.copyRange(input, HEADER_BYTES, input.getChar(NAMESPACE_LENGTH));
     }
 
     /**

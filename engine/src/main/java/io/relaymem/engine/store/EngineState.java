@@ -9,6 +9,7 @@ import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.keyword.KeywordIndexes;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.SharedChunks;
+import io.relaymem.engine.quota.Quotas;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +31,7 @@ public final class EngineState implements AutoCloseable {
     private final List<Allocator> allocators = new ArrayList<>();
     private final SummarySections sections = new SummarySections();
     private final WallOffset wallOffset = new WallOffset();
+    private final Quotas quotas = new Quotas(this);
     private final AtomicLong appliedIndex = new AtomicLong();
     private final PartitionSignals signals = new PartitionSignals();
     private final KeywordIndexes keywordIndexes =
@@ -49,6 +51,7 @@ public final class EngineState implements AutoCloseable {
                 .mapToObj(partition -> new MemoryStore(this, partition, tableHasher))
                 .toList();
         sections.addSection(SummarySection.Id.CLOCK, wallOffset);
+        sections.addSection(SummarySection.Id.QUOTAS, quotas);
         this.requestIds = new RequestIdTable(this::createAllocator, tableHasher.hashLongToLong(0));
         sections.addSection(SummarySection.Id.REQUEST_IDS, requestIds);
     }
@@ -147,6 +150,10 @@ public final class EngineState implements AutoCloseable {
 
     public SummarySections getSections() {
         return sections;
+    }
+
+    public Quotas getQuotas() {
+        return quotas;
     }
 
     public WallOffset getWallOffset() {

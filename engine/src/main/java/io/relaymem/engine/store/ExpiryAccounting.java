@@ -4,6 +4,7 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.api.HashSlots;
 import io.relaymem.engine.offheap.Allocator;
+import io.relaymem.engine.quota.Quotas;
 
 /**
  * Keeps the totals of every memory and namespace that will expire in the {@link SlotSchedule}, so that an expiry entry
@@ -20,9 +21,9 @@ record ExpiryAccounting(Allocator allocator, ExpiryTree trees, SlotSchedule sche
     /** Bounds the groups that an entry visits to one for this many records. */
     private static final int MIN_DEDICATED_RECORD_COUNT = MAX_SHARED_RECORD_COUNT / 2;
 
-    static ExpiryAccounting create(Allocator allocator, int partition, PartitionSignals signals) {
+    static ExpiryAccounting create(Allocator allocator, int partition, PartitionSignals signals, Quotas quotas) {
         ExpiryTree trees = new ExpiryTree(allocator);
-        return new ExpiryAccounting(allocator, trees, new SlotSchedule(allocator, trees, partition, signals));
+        return new ExpiryAccounting(allocator, trees, new SlotSchedule(allocator, trees, partition, signals, quotas));
     }
 
     /** Adds a record with an expiry time. */
@@ -119,11 +120,14 @@ record ExpiryAccounting(Allocator allocator, ExpiryTree trees, SlotSchedule sche
 
     /** Returns how many of the namespace's stored records have expired. Readers may call it. */
     static int countExpiredRecords(long namespace, long expiryTimeMs) {
-        if (expiryTimeMs == Expiry.NOTHING_EXPIRED) {
-            return 0;
-        }
-        long tree = ExpiryHeader.getTree(Namespace.getExpiryHeader(namespace));
-        return (int) ExpiryTree.sumThrough(tree, expiryTimeMs).memoryCount();
+        return (int) sumExpiredRecords(namespace, expiryTimeMs).memoryCount();
+    }
+
+    /** Returns the totals of the namespace's stored records that have expired. Readers may call it. */
+    static Totals sumExpiredRecords(long namespace, long expiryTimeMs) {
+        return expiryTimeMs == Expiry.NOTHING_EXPIRED
+                ? Totals.ZERO
+                : ExpiryTree.sumThrough(ExpiryHeader.getTree(Namespace.getExpiryHeader(namespace)), expiryTimeMs);
     }
 
     /** Returns whether a record that has not expired has an expiry time of at most {@code timeMs}. Readers may call it. */

@@ -64,7 +64,8 @@ public final class MemoryStore {
         this.namespaces = new NamespaceTable(indexAllocator, tableHasher, new NamespaceChanges(state::getAppliedIndex));
         this.indexes =
                 RecordIndexes.create(indexAllocator, tableHasher, state.getDimension(), state.getKeywordIndexes());
-        this.expiryAccounting = ExpiryAccounting.create(indexAllocator, partition, state.getSignals());
+        this.expiryAccounting =
+                ExpiryAccounting.create(indexAllocator, partition, state.getSignals(), state.getQuotas());
         this.reclaimer = new Reclaimer(indexAllocator, recordAllocator, indexes, expiryAccounting);
         this.compactor = new Compactor(recordAllocator, namespaces, indexes, expiryAccounting);
         this.expirer = new Expirer(this, expiryAccounting);
@@ -233,6 +234,13 @@ public final class MemoryStore {
         return Namespace.getMemoryCount(namespace) - countExpiredRecords(namespace);
     }
 
+    /** Returns the logical size of the namespace's name and of its records that have not expired. */
+    public long countBytes(long namespace) {
+        return Namespace.getLogicalBytes(namespace)
+                - ExpiryAccounting.sumExpiredRecords(namespace, getExpiryTimeMs(namespace))
+                        .logicalBytes();
+    }
+
     /** Pins a namespace that has not changed since {@code index}. The caller holds the shard's lock. */
     public Pin pinNamespace(long namespace, long index) {
         return pinNamespace(namespace, index, expirer.getSlotTimes());
@@ -264,8 +272,7 @@ public final class MemoryStore {
     public long createNamespace(byte[] name) {
         long namespace = namespaces.addNamespace(name, captureId);
         namespaces.getChanges().publishChange(namespace, /* isCreation= */ true);
-        namespaceCount++;
-        logicalBytes += Namespace.getLogicalBytes(namespace);
+        addTotals(namespace, Totals.ofName(namespace));
         return namespace;
     }
 
@@ -404,6 +411,11 @@ public final class MemoryStore {
         addTotals(expired.negate());
     }
 
+    private void addTotals(long namespace, Totals change) {
+        addTotals(change);
+        state.getQuotas().countBytes(partition, namespace, change.logicalBytes());
+    }
+
     private void addTotals(Totals change) {
         memoryCount += change.memoryCount();
         tagCount += change.tagCount();
@@ -416,7 +428,7 @@ public final class MemoryStore {
         long previousDigest = Namespace.getDigest(namespace);
         indexes.addRecord(namespace, record, idHash);
         Totals totals = Totals.ofRecord(record, Namespace.getDigest(namespace) - previousDigest);
-        addTotals(totals);
+        addTotals(namespace, totals);
         insertedBytes += totals.logicalBytes();
         if (MemoryRecord.hasExpiry(record)) {
             expiringCount++;
@@ -433,7 +445,7 @@ public final class MemoryStore {
         if (isExpired) {
             expiredRecordCount--;
         } else {
-            addTotals(change);
+            addTotals(namespace, change);
         }
         if (MemoryRecord.hasExpiry(record)) {
             expiringCount -= isExpired ? 0 : 1;
@@ -458,7 +470,7 @@ public final class MemoryStore {
             expiringCount -= ExpiryHeader.getRecordCount(Namespace.getExpiryHeader(namespace)) - expired.memoryCount();
         }
         expiredRecordCount -= expired.memoryCount();
-        addTotals(expired.minus(Totals.ofNamespace(namespace)));
+        addTotals(namespace, expired.minus(Totals.ofNamespace(namespace)));
         if (namespaces.getShardOf(namespace).getPins(namespace).isEmpty()) {
             reclaimer.addNamespace(namespace);
         }

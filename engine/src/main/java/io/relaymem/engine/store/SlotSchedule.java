@@ -6,6 +6,7 @@ import io.relaymem.api.HashSlots;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.IndexedHeap;
 import io.relaymem.engine.offheap.PagedArray;
+import io.relaymem.engine.quota.Quotas;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -37,6 +38,7 @@ final class SlotSchedule {
     private final Allocator allocator;
     private final int partition;
     private final PartitionSignals signals;
+    private final Quotas quotas;
     private final ExpiryTree trees;
     private final IndexedHeap groups;
 
@@ -54,7 +56,8 @@ final class SlotSchedule {
 
     private long nextExpiryMs = MemoryRecord.NO_EXPIRY;
 
-    SlotSchedule(Allocator allocator, ExpiryTree trees, int partition, PartitionSignals signals) {
+    SlotSchedule(Allocator allocator, ExpiryTree trees, int partition, PartitionSignals signals, Quotas quotas) {
+        this.quotas = quotas;
         this.partition = partition;
         this.signals = signals;
         this.allocator = allocator;
@@ -179,7 +182,23 @@ final class SlotSchedule {
         long tree = ExpiryGroup.getTree(group);
         advanceGroup(slotNumber, group, timeMs);
         expiredGroups.add(group);
-        return ExpiryTree.sumThrough(tree, timeMs).minus(ExpiryTree.sumThrough(tree, nextMs - 1));
+        Totals expired = ExpiryTree.sumThrough(tree, timeMs).minus(ExpiryTree.sumThrough(tree, nextMs - 1));
+        if (ExpiryGroup.isDedicated(group)) {
+            quotas.countBytes(partition, ExpiryGroup.getNamespace(group), -expired.logicalBytes());
+        } else if (quotas.hasTotals()) {
+            subtractFromQuotas(tree, nextMs, timeMs);
+        }
+        return expired;
+    }
+
+    /** A shared tree sums over all prefixes, so each of its entries from {@code firstMs} to {@code lastMs} is visited. */
+    private void subtractFromQuotas(long sharedTree, long firstMs, long lastMs) {
+        var _ = ExpiryTree.visitEntriesAfter(sharedTree, firstMs - 1, (timeMs, namespace, totals) -> {
+            if (timeMs <= lastMs) {
+                quotas.countBytes(partition, namespace, -totals.logicalBytes());
+            }
+            return timeMs <= lastMs;
+        });
     }
 
     private static void visitEntries(long group, ExpiryTree.Visitor visitor) {

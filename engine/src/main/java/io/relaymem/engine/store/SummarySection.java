@@ -7,9 +7,11 @@ public interface SummarySection {
     /** The ordinals are stored in snapshots. */
     enum Id {
         REQUEST_IDS,
-        CLOCK
+        CLOCK,
+        QUOTAS
     }
 
+    /** A section without bytes is omitted, as the snapshots of cluster version 1 require of later sections. */
     byte[] encodeSection();
 
     /** Reads the result of {@link #encodeSection}. If a snapshot lacks the section, it keeps its initial state. */

@@ -19,6 +19,9 @@ public final class SummarySections {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         sections.forEach((id, section) -> {
             byte[] bytes = section.encodeSection();
+            if (bytes.length == 0) {
+                return;
+            }
             output.write(id);
             output.writeBytes(
                     Buffers.allocate(Integer.BYTES).putInt(bytes.length).array());

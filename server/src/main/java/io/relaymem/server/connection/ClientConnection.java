@@ -542,4 +542,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
             bufferedBytes = byteCount;
         }
     }
+
+    public final ClientIdentity getIdentity() {
+        return identity;
+    }
 }

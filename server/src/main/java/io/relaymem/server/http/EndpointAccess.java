@@ -14,7 +14,7 @@ final class EndpointAccess {
     /** Load balancers and probes usually send no token, and their own Host header. The replies hold no data. */
     private static final Set<String> HEALTH_PATHS = Set.of("/health", "/health/live");
 
-    private static final Set<String> ANY_TOKEN_PATHS = Set.of("/v1/status", "/metrics");
+    private static final Set<String> ANY_TOKEN_PATHS = Set.of("/v1/status", "/metrics", "/v1/usage");
 
     private final OriginGuard originGuard;
     private final ClientIdentity identity;

@@ -4,6 +4,7 @@ import io.relaymem.api.RequestException;
 import io.relaymem.server.connection.ClientConnection;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.reply.ReplyQueue;
+import io.relaymem.server.security.ClientIdentity;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -27,6 +28,10 @@ final class HttpExchange {
 
     IoLoop getLoop() {
         return loop;
+    }
+
+    ClientIdentity getIdentity() {
+        return connection.getIdentity();
     }
 
     /** Makes {@link #sendJson} send only its status code. */

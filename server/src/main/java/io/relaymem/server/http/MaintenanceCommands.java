@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,14 +76,10 @@ final class MaintenanceCommands {
     private static SettingsChange parseChange(CommandParameters parameters) {
         try {
             return new SettingsChange(
-                    findLong(parameters, "max_memory_bytes"), findLong(parameters, "fingerprint_retention_ms"));
+                    parameters.findLong("max_memory_bytes"), parameters.findLong("fingerprint_retention_ms"));
         } catch (ConfigException e) {
             throw RequestErrors.createInvalid(String.valueOf(e.getMessage()));
         }
-    }
-
-    private static @Nullable Long findLong(CommandParameters parameters, String name) {
-        return parameters.isPresent(name) ? parameters.requireLong(name) : null;
     }
 
     private int requireNodeId(CommandParameters parameters, String name) {

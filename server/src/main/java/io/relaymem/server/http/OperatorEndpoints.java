@@ -61,6 +61,11 @@ public final class OperatorEndpoints {
         postHandlers.put("/v1/recovery/replace-node", maintenance::replaceMachine);
         postHandlers.put("/v1/zones", new ZoneEndpoint(statusSource, this::sendStatus)::changeZones);
         postHandlers.put("/v1/tokens/revoke", new TokenEndpoint(statusSource, tokens)::revokeToken);
+        UsageEndpoints usage = new UsageEndpoints(statusSource);
+        postHandlers.put("/v1/usage", usage::reportNamespaces);
+        postHandlers.put("/v1/usage/slots", usage::reportSlots);
+        postHandlers.put("/v1/quota", usage::changeQuota);
+        getHandlers.put("/v1/quotas", usage::listQuotas);
         for (MigrationStep step : MigrationStep.values()) {
             postHandlers.put(
                     "/v1/migration/" + step.name().toLowerCase(Locale.ROOT),

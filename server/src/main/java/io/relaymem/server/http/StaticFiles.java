@@ -18,7 +18,15 @@ final class StaticFiles {
             + " frame-ancestors 'none'; require-trusted-types-for 'script'\r\n";
 
     private static final List<String> ASSET_NAMES = List.of(
-            "icon.svg", "style.css", "main.js", "dom.js", "cluster.js", "migration.js", "metrics.js", "charts.js");
+            "icon.svg",
+            "style.css",
+            "main.js",
+            "dom.js",
+            "cluster.js",
+            "migration.js",
+            "metrics.js",
+            "charts.js",
+            "usage.js");
     private static final Map<String, String> MEDIA_TYPES = Map.of(
             "html",
             "text/html",

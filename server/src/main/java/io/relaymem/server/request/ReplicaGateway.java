@@ -31,5 +31,8 @@ public interface ReplicaGateway extends RequestGateway {
 
     void changeSettings(SettingsChange change, Consumer<MaintenanceOutcome> callback);
 
+    /** Commits {@code payload} as a change of the settings. The outcome follows once this node has applied it. */
+    void submitSettingsEntry(byte[] payload, Consumer<MaintenanceOutcome> callback);
+
     void finalizeUpgrade(Consumer<MaintenanceOutcome> callback);
 }

@@ -2,6 +2,7 @@ package io.relaymem.server.request;
 
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.parse.RequestKind;
+import io.relaymem.server.usage.NamespaceSampler;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -17,6 +18,11 @@ public final class RequestCounters {
     private final AtomicLongArray successCounts = new AtomicLongArray(RequestKind.values().length);
     private final AtomicLongArray errorCounts = new AtomicLongArray(ErrorCode.values().length);
     private final AtomicLong redirectCount = new AtomicLong();
+    private final NamespaceSampler namespaceSampler = new NamespaceSampler();
+
+    public NamespaceSampler getNamespaceSampler() {
+        return namespaceSampler;
+    }
 
     public static double getUpperBoundSeconds(int bucket) {
         return bucket == BUCKET_COUNT - 1 ? Double.POSITIVE_INFINITY : (double) (FIRST_BOUND_NANOS << bucket) / 1e9;

@@ -96,8 +96,7 @@ public final class RequestScheduler {
                 new PendingWrite(context, write, command == null ? WriteCodec.encode(write) : command);
             case RecallRequest recall -> new PendingRecall(context, recall, /* gate= */ null);
         };
-        admission.addRequest(pending);
-        largeWrites.recordRequest(pending);
+        admitRequest(pending);
         if (!pending.ordered || pending.session.order.addRequest(pending)) {
             // A task of this iteration may have unblocked an earlier request, which must reach the replica first.
             unblockedRequests.add(pending);
@@ -112,8 +111,7 @@ public final class RequestScheduler {
     public void acceptLocalRecall(RequestContext context, RecallRequest recall, RecallGate gate) {
         Preconditions.checkArgument(!context.format().isOrdered(), "a local recall needs an unordered format");
         PendingRecall pending = new PendingRecall(context, recall, gate);
-        admission.addRequest(pending);
-        largeWrites.recordRequest(pending);
+        admitRequest(pending);
         gatedRecalls.pollGate(pending);
     }
 
@@ -348,5 +346,13 @@ public final class RequestScheduler {
     private void handleRefusal(PendingRequest request, Refusal refusal) {
         admission.recordReplicaRefusal(request, nowNanos);
         failRequest(request, Refusals.getError(refusal));
+    }
+
+    private void admitRequest(PendingRequest pending) {
+        admission.addRequest(pending);
+        largeWrites.recordRequest(pending);
+        if (!(pending.getRequest() instanceof RecallRequest.ListNamespaces)) {
+            counters.getNamespaceSampler().recordRequest(pending.getRequest().namespace(), nowNanos);
+        }
     }
 }

@@ -21,6 +21,7 @@ final class CommandAccess {
             ProbeCommands.PROBE,
             ProbeCommands.PROBED_RECALL,
             "MEM.STATUS",
+            UsageCommands.USAGE,
             "PING",
             "READONLY",
             "READWRITE",
@@ -30,7 +31,8 @@ final class CommandAccess {
 
     /** Returns the names of all commands other than the data commands. */
     static Stream<String> streamCommandNames() {
-        return Stream.concat(PUBLIC_COMMANDS.stream(), ANY_TOKEN_COMMANDS.stream());
+        return Stream.of(PUBLIC_COMMANDS, ANY_TOKEN_COMMANDS, Set.of(UsageCommands.QUOTA, UsageCommands.QUOTAS))
+                .flatMap(Set::stream);
     }
 
     /** Throws {@link RequestException} unless {@code identity} may send the command in {@code arguments}. */

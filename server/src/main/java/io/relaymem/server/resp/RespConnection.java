@@ -19,6 +19,8 @@ import io.relaymem.server.security.ClientIdentity;
 import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.StatusJson;
 import io.relaymem.server.status.StatusSource;
+import io.relaymem.server.usage.UsageService;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -146,6 +148,8 @@ public final class RespConnection extends ClientConnection {
         countImmediateReply();
         if (arguments.matchesKeyword(0, "MEM.STATUS")) {
             sendStatus(format);
+        } else if (UsageCommands.isUsageCommand(arguments)) {
+            sendJson(format, new UsageCommands(statusSource.getUsageService(), identity, arguments).startCommand());
         } else {
             executeConnectionCommand(arguments, format.sequenceNumber());
         }
@@ -242,6 +246,19 @@ public final class RespConnection extends ClientConnection {
                         buffer -> format.beginReply(buffer)
                                 .writeStrings(StatusJson.renderStatus(
                                         report, statusSource.getZoneStore().getZones()))));
+    }
+
+    private void sendJson(RespFormat format, CompletableFuture<String> result) {
+        ReplyQueue.Slot slot = reserveReply(format);
+        UsageService.deliverResult(
+                result,
+                getProcessor().getLoop(),
+                json -> completeReply(slot, buffer -> format.beginReply(buffer).writeStrings(json)),
+                error -> completeWithError(slot, format, error));
+        // A later write of the pipeline must see a changed quota.
+        if (!session.isUnordered()) {
+            pauseUntilAnswered();
+        }
     }
 
     private static boolean isHttpRequest(RespArguments arguments) {

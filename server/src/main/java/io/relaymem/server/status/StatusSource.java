@@ -2,6 +2,7 @@ package io.relaymem.server.status;
 
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.usage.UsageService;
 import io.relaymem.server.zone.ZoneStore;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -17,6 +18,8 @@ public interface StatusSource {
     UUID getRestoreSourceId();
 
     ZoneStore getZoneStore();
+
+    UsageService getUsageService();
 
     /** Returns the view as of now. */
     ClusterView getView();

@@ -4,6 +4,7 @@ import { interruptCharts, updateCharts } from "./charts.js";
 import { renderCluster, renderHeadline } from "./cluster.js";
 import { setContent } from "./dom.js";
 import { renderMigration } from "./migration.js";
+import { refreshUsage } from "./usage.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 2000;
@@ -15,9 +16,11 @@ const tokenInput = document.getElementById("token");
 
 class UnauthenticatedError extends Error {}
 
-async function fetchText(path) {
+async function fetchText(path, body) {
   const token = sessionStorage.getItem(TOKEN_KEY);
   const response = await fetch(path, {
+    method: body === undefined ? "GET" : "POST",
+    body: JSON.stringify(body),
     headers: token === null ? {} : { Authorization: `Bearer ${token}` },
     cache: "no-store",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
@@ -46,6 +49,7 @@ async function refreshPage() {
   renderCluster(status);
   renderMigration(status);
   updateCharts(metricsText);
+  refreshUsage(fetchText);
   showError("");
   content.hidden = false;
   content.classList.remove("outdated");
