@@ -80,6 +80,15 @@ public record DataDirectory(Disk disk, StorageConfig config) {
         }
     }
 
+    /** For a file that another thread may delete. */
+    public long getFileSizeOrZero(String name) throws IOException {
+        try (DiskFile file = openFile(name, OpenMode.READ)) {
+            return file.getSize();
+        } catch (NoSuchFileException deleted) {
+            return 0;
+        }
+    }
+
     public void deleteFile(String name) throws IOException {
         disk.deleteIfExists(resolve(name));
     }

@@ -85,6 +85,8 @@ public final class NodeStorage implements AutoCloseable {
         deleteQuarantineWhenCurrent =
                 diagnosis.quarantineDirectory() != null && hardState.getLowestStatus() == DiskStatus.STALE;
         wal = new GroupCommitWal(context, writer, this::onHardStateDurable);
+        wal.deleteSurplusSegments();
+        snapshots.setInstallListener(wal::onSnapshotInstalled);
         compaction = new FileCompactionStore(context, wal.createEraser(), snapshots, quarantine);
         requireDirectIo(directory, writer.getLastSegmentNumber());
     }

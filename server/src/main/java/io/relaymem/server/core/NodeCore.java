@@ -4,7 +4,6 @@ import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.ReplicaPorts;
 import io.relaymem.consensus.port.StateMachine;
-import io.relaymem.consensus.port.StoredLog;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.RecoveryDiagnosis;
@@ -37,7 +36,7 @@ public final class NodeCore implements AutoCloseable {
                 ports.random(),
                 ports.transport(),
                 storage.getWal(),
-                StoredLog.NONE,
+                storage.getWal().getStoredLog(),
                 storage.getSnapshots(),
                 storage.getCompaction(),
                 stateMachine,

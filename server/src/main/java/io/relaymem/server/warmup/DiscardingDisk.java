@@ -63,6 +63,11 @@ final class DiscardingDisk implements Disk {
     public void syncDirectory(Path directory) {}
 
     @Override
+    public long getFreeBytes(Path directory) {
+        return 0;
+    }
+
+    @Override
     public ByteBuffer allocateBuffer(int byteCount) {
         return ByteBuffer.allocateDirect(byteCount);
     }

@@ -45,6 +45,7 @@ public final class SimulatedDisk implements Disk {
     private int hostId;
     private boolean nextSyncFails;
     private boolean full;
+    private long freeBytes = 1L << 40;
 
     public SimulatedDisk(long seed) {
         this.random = new SplittableRandom(seed);
@@ -116,6 +117,11 @@ public final class SimulatedDisk implements Disk {
     /** While {@code full}, a write that grows a file on the device fails. */
     public void setFull(boolean full) {
         this.full = full;
+    }
+
+    /** Sets only what {@link #getFreeBytes} reports. */
+    public void setFreeBytes(long byteCount) {
+        freeBytes = byteCount;
     }
 
     /** Flips one bit, chosen uniformly from all durable bytes. Returns false if there are none. */
@@ -216,6 +222,11 @@ public final class SimulatedDisk implements Disk {
         countOperation();
         throwIfSyncFails();
         getTree(directory).syncDirectory(directory);
+    }
+
+    @Override
+    public long getFreeBytes(Path directory) {
+        return full ? 0 : freeBytes;
     }
 
     @Override

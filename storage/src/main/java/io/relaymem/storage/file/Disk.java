@@ -28,6 +28,9 @@ public interface Disk {
     /** Makes the earlier creations, renames and deletions in {@code directory} durable. */
     void syncDirectory(Path directory) throws IOException;
 
+    /** Returns the bytes that this process can still write to the file system of {@code directory}. */
+    long getFreeBytes(Path directory) throws IOException;
+
     /** Allocates a zeroed buffer that this disk reads and writes without an intermediate copy. */
     ByteBuffer allocateBuffer(int byteCount);
 }

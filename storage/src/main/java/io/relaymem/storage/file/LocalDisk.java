@@ -108,6 +108,11 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public long getFreeBytes(Path directory) {
+        return directory.toFile().getUsableSpace();
+    }
+
+    @Override
     public ByteBuffer allocateBuffer(int byteCount) {
         return ByteBuffer.allocateDirect(byteCount + 2 * PAGE_BYTES)
                 .alignedSlice(PAGE_BYTES)

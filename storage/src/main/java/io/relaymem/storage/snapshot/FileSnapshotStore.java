@@ -36,6 +36,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
     private final StorageContext context;
     private final DataDirectory directory;
     private final SnapshotContent content;
+    private Runnable installListener = () -> {};
     private final ReadAheadReader reader;
     private final PartDeleter deleter;
     private @Nullable PartWriter writer;
@@ -162,8 +163,14 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         });
     }
 
+    /** {@code listener} runs on the replica's thread, once the replica continues from a downloaded snapshot. */
+    public void setInstallListener(Runnable listener) {
+        installListener = listener;
+    }
+
     @Override
     public void loadSnapshot(Runnable callback) {
+        installListener.run();
         context.submitSnapshotTask(() -> {
             SnapshotManifest manifest = Objects.requireNonNull(latest, "there is no snapshot to load");
             retainableParts = manifest.getParts();

@@ -1,8 +1,10 @@
 package io.relaymem.storage.wal;
 
 import io.relaymem.consensus.log.EntryBatch;
+import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.HardState;
+import io.relaymem.consensus.port.StoredLog;
 import io.relaymem.consensus.port.WriteAheadLog;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.StorageContext;
@@ -14,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The non-blocking front of the WAL. The replica's thread copies records into the last pending batch. The WAL executor
@@ -28,6 +31,7 @@ public final class GroupCommitWal implements WriteAheadLog {
     private final StorageLimits limits;
     private final WalWriter writer;
     private final SegmentPool pool;
+    private final WalStoredLog storedLog;
     private final Consumer<HardState> hardStateListener;
     private volatile LongConsumer durabilityListener = syncId -> {};
 
@@ -43,7 +47,8 @@ public final class GroupCommitWal implements WriteAheadLog {
         this.context = context;
         this.limits = context.getLimits();
         this.writer = writer;
-        this.pool = new SegmentPool(context, writer.getFirstSegmentNumber());
+        this.storedLog = new WalStoredLog(context, writer.getFirstSegmentNumber());
+        this.pool = storedLog.getPool();
         this.hardStateListener = hardStateListener;
         // Holds back requests that the replica's constructor makes until startFlushing names their receiver.
         this.flushScheduled = true;
@@ -59,6 +64,22 @@ public final class GroupCommitWal implements WriteAheadLog {
         return new WalEraser(context, writer, pool);
     }
 
+    /** Starts to delete the segments that an earlier process kept for a lagging peer. Call once, before any other method. */
+    public void deleteSurplusSegments() throws IOException {
+        pool.deleteSurplusAtStart();
+    }
+
+    public StoredLog getStoredLog() {
+        return storedLog;
+    }
+
+    /** An installed snapshot can continue another history than the records before it, even at the same index. */
+    public synchronized void onSnapshotInstalled() {
+        for (Layer layer : Layer.values()) {
+            storedLog.getIndex(layer).clear(recordCount + 1);
+        }
+    }
+
     @Override
     public synchronized void appendHardState(HardState hardState) {
         PendingBatch batch = reserveBytes(RecordCodec.getEncodedSize(hardState));
@@ -72,6 +93,10 @@ public final class GroupCommitWal implements WriteAheadLog {
         PendingBatch batch = reserveBytes(RecordCodec.ENTRIES_HEADER_BYTES + entries.getByteCount());
         RecordCodec.encodeEntries(previous, commitIndex, entries, batch.bytes);
         batch.bounds = batch.bounds.merge(RecordBounds.ofEntries(++recordCount, previous, entries));
+        long endIndex = previous.index() + entries.entryCount();
+        batch.lastMarks[previous.layer().ordinal()] = recordCount;
+        batch.endIndexes[previous.layer().ordinal()] = endIndex;
+        storedLog.getIndex(previous.layer()).recordAppend(recordCount, previous.index(), endIndex);
     }
 
     @Override
@@ -149,22 +174,28 @@ public final class GroupCommitWal implements WriteAheadLog {
     /** An exception leaves {@code flushScheduled} set, so a failed write or fsync is never retried. */
     private void flushBatch() throws IOException {
         PendingBatch batch = takeFirstBatch();
-        if (batch.hasRecords()) {
-            long startNanos = System.nanoTime();
-            int byteCount = batch.bytes.position();
-            writer.rotateIfFull(byteCount, pool);
-            writer.writeBatch(batch.bytes.flip(), batch.bounds, batch.lastHardState);
-            context.getListener().onWalSynced(byteCount, System.nanoTime() - startNanos);
-        }
+        BatchRange range = batch.hasRecords() ? writeBatch(batch) : null;
         recycleBuffer(batch.bytes);
-        context.submitCallback(() -> notifyListeners(batch));
+        context.submitCallback(() -> notifyListeners(batch, range));
         if (batch.releaseLimit != null) {
             writer.releaseSegments(batch.releaseLimit, pool);
         }
         scheduleNextFlush();
     }
 
-    private void notifyListeners(PendingBatch batch) {
+    private BatchRange writeBatch(PendingBatch batch) throws IOException {
+        long startNanos = System.nanoTime();
+        int byteCount = batch.bytes.position();
+        writer.rotateIfFull(byteCount, pool);
+        BatchRange range = writer.writeBatch(batch.bytes.flip(), batch.bounds, batch.lastHardState);
+        context.getListener().onWalSynced(byteCount, System.nanoTime() - startNanos);
+        return range;
+    }
+
+    private void notifyListeners(PendingBatch batch, @Nullable BatchRange range) {
+        if (range != null) {
+            storedLog.recordWrite(batch, range);
+        }
         if (batch.lastHardState != null) {
             hardStateListener.accept(batch.lastHardState);
         }

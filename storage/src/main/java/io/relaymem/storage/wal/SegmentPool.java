@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,8 @@ final class SegmentPool {
     private final StorageContext context;
     private final DataDirectory directory;
     private final StorageLimits limits;
+    private final LongConsumer releaseListener;
+    private final LongConsumer deletionListener;
     private volatile long preparedNumber;
 
     // Confined to the WAL executor.
@@ -30,14 +33,29 @@ final class SegmentPool {
 
     // Confined to the housekeeping executor.
     private long firstRetainedNumber;
+    private long firstKeptNumber;
+    private int maxPooledCount;
     private boolean recyclingSuspended;
     private @Nullable ByteBuffer zeros;
 
-    SegmentPool(StorageContext context, long firstRetainedNumber) {
+    /**
+     * The listeners get the number of the first retained segment, on the replica's thread.
+     *
+     * @param releaseListener must call {@link #reuseSegmentsBefore}, once no peer needs the released segments
+     * @param deletionListener learns that a compaction deletes them
+     */
+    SegmentPool(
+            StorageContext context,
+            long firstRetainedNumber,
+            LongConsumer releaseListener,
+            LongConsumer deletionListener) {
         this.context = context;
         this.directory = context.getDirectory();
         this.limits = context.getLimits();
         this.firstRetainedNumber = firstRetainedNumber;
+        this.firstKeptNumber = firstRetainedNumber;
+        this.releaseListener = releaseListener;
+        this.deletionListener = deletionListener;
     }
 
     boolean isPrepared(long number) {
@@ -62,7 +80,23 @@ final class SegmentPool {
         submitOptionalTask(() -> {
             storeManifest(manifest);
             // The next interval probably needs as many segments as the last, so the pool shrinks with the load.
-            deleteSurplusSegments(Math.min(releasedCount + 1, limits.maxRecycledSegmentCount()));
+            maxPooledCount = Math.min(releasedCount + 1, limits.maxRecycledSegmentCount());
+            context.submitCallback(() -> releaseListener.accept(manifest.firstSegment()));
+        });
+    }
+
+    void deleteSurplusAtStart() throws IOException {
+        maxPooledCount = limits.maxRecycledSegmentCount();
+        if (listReleasedSegments().size() > maxPooledCount) {
+            submitOptionalTask(this::deleteSurplusSegments);
+        }
+    }
+
+    /** Permits reusing or deleting the released segments before {@code number}. */
+    void reuseSegmentsBefore(long number) {
+        submitOptionalTask(() -> {
+            firstKeptNumber = number;
+            deleteSurplusSegments();
         });
     }
 
@@ -80,7 +114,13 @@ final class SegmentPool {
 
     /** Stores {@code manifest}, deletes all segments that are neither retained nor prepared, and resumes recycling. */
     void deleteUnusedSegments(WalManifest manifest, Consumer<Boolean> callback) {
-        context.submitHousekeepingTask(() -> continueDeletion(tryTask(() -> storeManifest(manifest)), callback));
+        context.submitHousekeepingTask(() -> {
+            boolean isManifestStored = tryTask(() -> storeManifest(manifest));
+            if (isManifestStored) {
+                context.submitCallback(() -> deletionListener.accept(manifest.firstSegment()));
+            }
+            continueDeletion(isManifestStored, callback);
+        });
     }
 
     private void continueDeletion(boolean isManifestStored, Consumer<Boolean> callback) throws IOException {
@@ -127,11 +167,11 @@ final class SegmentPool {
     }
 
     /** Deletes one file per task, so that the preparation of a segment never waits for many deletions. */
-    private void deleteSurplusSegments(int keptCount) throws IOException {
+    private void deleteSurplusSegments() throws IOException {
         List<String> released = listReleasedSegments();
         for (String name : released) {
-            if ((released.size() > keptCount || !isReusable(name)) && tryTask(() -> directory.deleteFile(name))) {
-                submitOptionalTask(() -> deleteSurplusSegments(keptCount));
+            if ((released.size() > maxPooledCount || !isReusable(name)) && tryTask(() -> directory.deleteFile(name))) {
+                submitOptionalTask(this::deleteSurplusSegments);
                 return;
             }
         }
@@ -139,7 +179,7 @@ final class SegmentPool {
 
     private List<String> listReleasedSegments() throws IOException {
         return directory.listNumbers(DataDirectory.Series.WAL_SEGMENT).stream()
-                .filter(number -> number < firstRetainedNumber)
+                .filter(number -> number < firstKeptNumber)
                 .map(Segment::getFileName)
                 .toList();
     }

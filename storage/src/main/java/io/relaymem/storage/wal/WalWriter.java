@@ -64,14 +64,16 @@ public final class WalWriter implements Closeable {
      *
      * @param hardState the last one among the records, if any
      */
-    void writeBatch(ByteBuffer batch, RecordBounds bounds, @Nullable HardState hardState) throws IOException {
+    BatchRange writeBatch(ByteBuffer batch, RecordBounds bounds, @Nullable HardState hardState) throws IOException {
         if (hardState != null) {
             lastHardState = hardState;
         }
         lastBatch = BatchHeader.encode(batch, writerId, lastBatch, lastHardState.diskVersion(), hasher);
+        long startOffset = appender.getOffset();
         appender.appendDurably(batch);
         witness.recordBatch(lastBatch, lastHardState);
         segments.addLast(segments.removeLast().withRecords(bounds));
+        return new BatchRange(getLastSegmentNumber(), startOffset, appender.getOffset());
     }
 
     /**
