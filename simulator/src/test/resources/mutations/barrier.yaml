@@ -92,6 +92,33 @@
   rule: A round's barrier serves only its own and earlier rounds
   test: scenario.RecallTest#recallDoesNotJoinARoundInProgress
   edits:
+    - in: consensus.read.EndBarrierRound
+      from: "reply.roundId() - roundId >= 0"
+      to: "reply.roundId() - roundId >= -1"
+
+- name: reply_to_a_future_round_counts
+  rule: A reply counts only for a round that this process has started
+  test: scenario.BarrierCommitTest#repliesToAnEarlierProcessAreNotCounted
+  edits:
     - in: consensus.read.BarrierRounds
-      from: "!round.equals(latest)"
-      to: "!activeRounds.isEmpty()"
+      from: "lastRoundId - reply.roundId() < 0"
+      to: "false"
+    - in: consensus.read.BarrierRounds
+      from: "context.ports().random().nextLong()"
+      to: "-context.getNowNanos()"
+
+- name: near_request_is_not_deferred
+  rule: Rounds share the request to a near peer
+  test: scenario.BarrierRoundsTest#roundsShareTheRequestToAPeerInTheSameZone
+  edits:
+    - in: consensus.read.RoundPolicy
+      from: "? 0 : deferralNanos"
+      to: "? 0 : 0"
+
+- name: commit_is_always_late
+  rule: A follower with a recall by min_index gets each commit at once
+  test: scenario.BarrierRoundsTest#commitsTravelWithTheNextEntriesUntilAFollowerNeedsThem
+  edits:
+    - in: consensus.replication.FollowerStream
+      from: "peers.hasHint(followerId, Envelope.ACCEPTS_LATE_COMMITS)"
+      to: "true"

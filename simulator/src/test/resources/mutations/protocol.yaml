@@ -386,7 +386,7 @@
   test: scenario.RecallTest#repliesToAnEarlierRoundAreNotCounted
   edits:
     - in: consensus.read.EndBarrierRound
-      from: "reply.roundId() == roundId"
+      from: "reply.roundId() - roundId >= 0"
       to: "true"
 
 - name: no_end_wait

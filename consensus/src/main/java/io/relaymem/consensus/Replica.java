@@ -23,6 +23,7 @@ import io.relaymem.consensus.message.RoundKind;
 import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.consensus.port.ReplicaPorts;
 import io.relaymem.consensus.raft.VoteRules;
+import io.relaymem.consensus.read.CommitDemand;
 import io.relaymem.consensus.read.ReadBarrier;
 import io.relaymem.consensus.recovery.DiskGenerationTracker;
 import io.relaymem.consensus.recovery.ForkDetector;
@@ -62,8 +63,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part of the protocol: both layers, the handoff, the read barrier and recovery. It has no threads and does
- * no I/O. The host passes it a batch of inputs and then calls {@link #poll}, all on one thread; only {@link #getView}
- * and {@link #getReportView} may be called from others.
+ * no I/O. The host passes it a batch of inputs and then calls {@link #poll}, all on one thread; only {@link #getView},
+ * {@link #getReportView} and {@link #serveProbe} may be called from others.
  */
 public final class Replica {
     private final ReplicaContext context;
@@ -89,6 +90,7 @@ public final class Replica {
     private final SlotReads slotReads;
     private final BackgroundFreeing freeing;
     private final ReadBarrier reads;
+    private final CommitDemand commitDemand;
     private final ViewPublisher views;
     private final Replacements replacements;
     private final DiskGenerationTracker diskGenerations;
@@ -126,6 +128,7 @@ public final class Replica {
         migrationRequests = new MigrationRequests(state, peers, controlRequests, digests);
         upgrade = new ClusterUpgrade(state, peers, controlRequests);
         freeing = new BackgroundFreeing(context);
+        commitDemand = new CommitDemand(context, peers);
         reads = new ReadBarrier(state, peers, snapshots::isLoading);
         diskGenerations = new DiskGenerationTracker(state, this::discardReplies, reads::refuseWaitingReads);
         forks = new ForkDetector(state);
@@ -270,6 +273,9 @@ public final class Replica {
     }
 
     public void submitRead(ReadSubmission read) {
+        if (read.getMinIndex() >= 0) {
+            commitDemand.recordDemand();
+        }
         // Without a quorum, a contradicted or restarted node may have diverged, and min_index involves no peer.
         if (read.getMinIndex() >= 0 && views.getView().quorumProblem() != null && forks.mayHaveDiverged()) {
             read.refuse(Refusal.NO_QUORUM);
@@ -392,6 +398,7 @@ public final class Replica {
         }
         slotReads.allowAppliedReads();
         long nowNanos = context.getNowNanos();
+        commitDemand.updateHint(nowNanos);
         peers.sendReportIfDue(nowNanos);
         peers.checkReplication(nowNanos);
         updateClock();
@@ -431,6 +438,12 @@ public final class Replica {
         return peers.getClock().getTimestampMs();
     }
 
+    /** Like {@link #getReportView}, for a client's probe. This node then asks its leader for each commit at once. */
+    public @Nullable ReportView serveProbe() {
+        commitDemand.recordDemand();
+        return getReportView();
+    }
+
     public Generations getGenerations() {
         return state.getHardState().generations();
     }
@@ -450,13 +463,12 @@ public final class Replica {
                         getLeader(state.getApplied().getPosition().layer()).isEstablished());
     }
 
-    /** Appends what is due, and passes the new entries to the followers and the WAL. Returns the nanoseconds until the next batch. */
+    /** Appends what is due, and passes the new entries to the followers and the WAL. Returns the nanoseconds until more is due. */
     private long replicateWrites(ClusterView view, long nowNanos) {
         wallOffsets.proposeOffset(view);
         writes.proposeExpiry(view);
         long delayNanos = writes.routeWrites(view, nowNanos);
-        legacyLeader.flush(nowNanos);
-        raftLeader.flush(nowNanos);
+        delayNanos = Math.min(delayNanos, Math.min(legacyLeader.flush(nowNanos), raftLeader.flush(nowNanos)));
         state.requestSync();
         return delayNanos;
     }

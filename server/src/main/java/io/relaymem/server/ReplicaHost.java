@@ -124,7 +124,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                 config.clusterId(),
                 config.nodeId(),
                 config.nodes().size(),
-                () -> isLoaded() ? getReplica().getReportView() : null,
+                () -> isLoaded() ? getReplica().serveProbe() : null,
                 this::getEngine);
     }
 

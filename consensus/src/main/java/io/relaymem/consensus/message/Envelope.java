@@ -26,6 +26,9 @@ public record Envelope(
     /** The sender's host finds its CPU or its links slow. */
     public static final int IMPAIRED = 1;
 
+    /** Nothing at the sender waits for a commit that no barrier reply tells it, so a leader may delay those of writes. */
+    public static final int ACCEPTS_LATE_COMMITS = 2;
+
     public boolean hasHint(int hint) {
         return (hints & hint) != 0;
     }

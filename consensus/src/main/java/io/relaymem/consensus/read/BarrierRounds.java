@@ -15,6 +15,7 @@ import java.util.function.Function;
 /** Groups linearizable recalls into rounds, several of which can be in flight, until each has its barrier. */
 final class BarrierRounds {
     private static final int MAX_ROUND_COUNT = 32;
+    private static final long[] NO_NAMESPACES = {};
 
     /** Decides whether a recall that has waited since {@code startNanos} is removed. */
     @FunctionalInterface
@@ -26,10 +27,13 @@ final class BarrierRounds {
         final EndBarrierRound reports;
         final List<ReadSubmission> reads;
         final long startNanos;
-        /** The nodes that the last requests went to, and when. */
-        int askedMask;
+        /** The nodes that the last attempt selected, and when. */
+        int selectedMask;
 
-        long askedNanos;
+        long selectedNanos;
+
+        /** The selected nodes that are so near that their request can wait, and serve later rounds too. */
+        int deferredMask;
 
         ActiveRound(EndBarrierRound reports, List<ReadSubmission> reads, long startNanos) {
             this.reports = reports;
@@ -75,6 +79,9 @@ final class BarrierRounds {
     }
 
     void onReply(int nodeId, Message.BarrierReply reply) {
+        if (lastRoundId - reply.roundId() < 0) { // It answers an earlier process.
+            return;
+        }
         activeRounds.forEach(round -> round.reports.onReply(nodeId, reply));
         finishedRounds.forEach(round -> round.onReply(nodeId, reply));
     }
@@ -117,12 +124,14 @@ final class BarrierRounds {
         }
         for (ActiveRound round : activeRounds) {
             if (getRetryDelayNanos(round, nowNanos) <= 0) {
-                sendRequests(round, RoundPolicy.ALL_NODES, nowNanos);
+                selectNodes(round, RoundPolicy.ALL_NODES, nowNanos);
             }
-            delayNanos =
-                    Math.min(delayNanos, round.reports.getBarrier() == null ? getRetryDelayNanos(round, nowNanos) : 0);
+            delayNanos = Math.min(delayNanos, sendDeferredRequests(round, nowNanos));
+            delayNanos = Math.min(delayNanos, getRetryDelayNanos(round, nowNanos));
         }
-        return delayNanos;
+        boolean hasBarrier =
+                !activeRounds.isEmpty() && activeRounds.getFirst().reports.getBarrier() != null;
+        return hasBarrier ? 0 : delayNanos;
     }
 
     private void startRound(long nowNanos) {
@@ -130,48 +139,68 @@ final class BarrierRounds {
         nextRoundReads = new ArrayList<>(round.reads.size());
         activeRounds.add(round);
         policy.onRoundStarted(nowNanos);
-        sendRequests(round, policy.selectNodes(round.reads.size()), nowNanos);
+        selectNodes(round, policy.selectNodes(round.reads.size()), nowNanos);
     }
 
     private long getRetryDelayNanos(ActiveRound round, long nowNanos) {
-        return round.askedNanos + policy.getTimeoutNanos(round.askedMask, round.reports.getReporterMask()) - nowNanos;
+        return round.selectedNanos
+                + policy.getTimeoutNanos(round.selectedMask, round.reports.getReporterMask())
+                - nowNanos;
     }
 
-    private void sendRequests(ActiveRound round, int nodeMask, long nowNanos) {
+    private void selectNodes(ActiveRound round, int nodeMask, long nowNanos) {
+        round.selectedMask = nodeMask;
+        round.selectedNanos = nowNanos;
+        round.deferredMask = 0;
         int silentMask = nodeMask & ~round.reports.getReporterMask();
-        Message.Barrier request = round.reports.createRequest();
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
             if (nodeId == context.getNodeId()) {
-                round.reports.onReply(nodeId, ownReplyFactory.apply(request));
+                onReply(nodeId, ownReplyFactory.apply(createRequest()));
             } else if ((silentMask & (1 << nodeId)) != 0) {
-                context.send(nodeId, request);
+                if (policy.getDeferralNanos(nodeMask, nodeId) == 0) {
+                    sendRequest(nodeId);
+                } else {
+                    round.deferredMask |= 1 << nodeId;
+                }
             }
         }
-        round.askedMask = nodeMask;
-        round.askedNanos = nowNanos;
     }
 
-    /** A round was sent after the recalls of all earlier rounds arrived, so its barrier serves them too. */
-    private void finishRounds(BiConsumer<EndBarrierRound, List<ReadSubmission>> consumer) {
-        ActiveRound latest = null;
-        for (ActiveRound round : activeRounds) {
-            if (round.reports.getBarrier() != null) {
-                latest = round;
+    /** Returns the nanoseconds until the round's next request is due. */
+    private long sendDeferredRequests(ActiveRound round, long nowNanos) {
+        long delayNanos = Long.MAX_VALUE;
+        for (int mask = round.deferredMask; mask != 0; mask &= mask - 1) {
+            int nodeId = Integer.numberOfTrailingZeros(mask);
+            long remainingNanos = round.selectedNanos + policy.getDeferralNanos(round.selectedMask, nodeId) - nowNanos;
+            if (remainingNanos <= 0) {
+                sendRequest(nodeId);
+            } else {
+                delayNanos = Math.min(delayNanos, remainingNanos);
             }
         }
-        if (latest == null) {
-            return;
-        }
-        policy.onRoundFinished(latest.reports.getFirstMajorityMask());
-        ActiveRound round;
-        do {
-            round = activeRounds.removeFirst();
+        return delayNanos;
+    }
+
+    private void sendRequest(int nodeId) {
+        context.send(nodeId, createRequest());
+        activeRounds.forEach(round -> round.deferredMask &= ~(1 << nodeId));
+    }
+
+    /** A request names the latest round, so that its reply serves all rounds in flight. */
+    private Message.Barrier createRequest() {
+        return new Message.Barrier(lastRoundId, NO_NAMESPACES);
+    }
+
+    private void finishRounds(BiConsumer<EndBarrierRound, List<ReadSubmission>> consumer) {
+        while (!activeRounds.isEmpty() && activeRounds.getFirst().reports.getBarrier() != null) {
+            ActiveRound round = activeRounds.removeFirst();
+            policy.onRoundFinished(round.reports.getFirstMajorityMask());
             readCount -= round.reads.size();
             if (finishedRounds.size() == MAX_ROUND_COUNT) {
                 finishedRounds.removeFirst();
             }
             finishedRounds.add(round.reports);
-            consumer.accept(round.reports.getBarrier() == null ? latest.reports : round.reports, round.reads);
-        } while (!round.equals(latest));
+            consumer.accept(round.reports, round.reads);
+        }
     }
 }

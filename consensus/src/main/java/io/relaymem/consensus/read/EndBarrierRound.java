@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * the leader's commit position, if that majority shows that no later epoch has committed. Late replies can lower it.
  */
 final class EndBarrierRound {
-    private static final long[] NO_NAMESPACES = {};
 
     private record Report(
             int nodeId, Position end, @Nullable Position leaderCommit) {}
@@ -34,12 +33,9 @@ final class EndBarrierRound {
         this.roundId = roundId;
     }
 
-    Message.Barrier createRequest() {
-        return new Message.Barrier(roundId, NO_NAMESPACES);
-    }
-
+    /** A request of a later round was also sent after this round's recalls arrived, so its reply counts. */
     void onReply(int nodeId, Message.BarrierReply reply) {
-        if (reply.roundId() == roundId
+        if (reply.roundId() - roundId >= 0
                 && reply.status() == DiskStatus.CURRENT
                 && (getReporterMask() & (1 << nodeId)) == 0) {
             reports.add(new Report(nodeId, reply.durableEnd(), reply.leaderCommit()));

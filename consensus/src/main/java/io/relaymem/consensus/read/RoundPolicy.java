@@ -27,6 +27,11 @@ final class RoundPolicy {
     /** The margin if the round trip exceeds {@link #MIN_TIMEOUT_MARGIN_NANOS}, because the second request takes as long again. */
     private static final long MIN_DISTANT_MARGIN_NANOS = 400_000;
 
+    /** A shorter deferral would rarely let two rounds share a request. */
+    private static final long MIN_DEFERRAL_NANOS = 400_000;
+
+    private static final int DEFERRAL_PERCENT = Integer.getInteger("x.defer", 66);
+
     private final ReplicaState state;
     private final RoundTrips roundTrips;
     private long lastStartNanos;
@@ -60,6 +65,14 @@ final class RoundPolicy {
         return fastestNodeMask | (1 << state.getLayer(state.getEnd().layer()).getLeaderId());
     }
 
+    /** Returns how long the request to {@code nodeId} can wait, because the other nodes in {@code nodeMask} are further away. */
+    long getDeferralNanos(int nodeMask, int nodeId) {
+        long roundTripNanos = roundTrips.getSmoothedNanos(nodeId);
+        long slackNanos = roundTrips.getMinMajorityNanos() - roundTripNanos;
+        long deferralNanos = slackNanos * DEFERRAL_PERCENT / 100;
+        return nodeMask == ALL_NODES || roundTripNanos == 0 || deferralNanos < MIN_DEFERRAL_NANOS ? 0 : deferralNanos;
+    }
+
     /** Returns after how long the first node in {@code nodeMask} but not in {@code reporterMask} is late, so that all that have not replied are asked. */
     long getTimeoutNanos(int nodeMask, int reporterMask) {
         long heartbeatNanos = state.getContext().getTimeouts().heartbeatNanos();
@@ -73,7 +86,9 @@ final class RoundPolicy {
         for (int nodeId = 1; nodeId <= state.getContext().getNodeCount(); nodeId++) {
             if ((nodeMask & ~reporterMask & (1 << nodeId)) != 0) {
                 long marginNanos = Math.max(minMarginNanos, 4 * roundTrips.getVariationNanos(nodeId));
-                timeoutNanos = Math.min(timeoutNanos, roundTrips.getSmoothedNanos(nodeId) + marginNanos);
+                timeoutNanos = Math.min(
+                        timeoutNanos,
+                        getDeferralNanos(nodeMask, nodeId) + roundTrips.getSmoothedNanos(nodeId) + marginNanos);
             }
         }
         // If all have replied without a barrier, one was discarded, and the others are asked at once.

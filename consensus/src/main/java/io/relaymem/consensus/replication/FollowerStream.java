@@ -6,16 +6,22 @@ import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.SnapshotDescriptor;
+import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import java.util.Objects;
 
 /** Sends a leader's log to one follower: pipelined appends, the copy that a fence needs, or a snapshot offer. */
 final class FollowerStream {
+    /** A late commit index waits at most for the heartbeat interval divided by this, which the next write usually precedes. */
+    private static final int COMMIT_DELAY_DIVISOR = 8;
+
     private final ReplicaState state;
+    private final PeerTable peers;
     private final ReplicaContext context;
     private final Layer layer;
     private final EntryLog log;
@@ -28,11 +34,13 @@ final class FollowerStream {
     private long sentIndex;
     private long sentCommitIndex;
     private long lastRequestNanos;
+    private long lastEntriesNanos;
     private long requiredErasedIndex;
     private int attempt;
     private boolean copying;
 
-    FollowerStream(ReplicaState state, Layer layer, int followerId, SnapshotSource snapshots) {
+    FollowerStream(ReplicaState state, PeerTable peers, Layer layer, int followerId, SnapshotSource snapshots) {
+        this.peers = peers;
         this.state = state;
         this.context = state.getContext();
         this.layer = layer;
@@ -42,10 +50,11 @@ final class FollowerStream {
         this.sentIndex = log.getLastIndex();
         this.windowStartIndex = sentIndex;
         this.lastRequestNanos = context.getNowNanos();
+        this.lastEntriesNanos = lastRequestNanos;
     }
 
-    /** Sends the new entries that fit the window; if there are none, a due heartbeat or a new commit index. */
-    void flush(long nowNanos, boolean hasCurrentQuorum) {
+    /** Sends the new entries that fit the window; if there are none, a due heartbeat or a new commit index. Returns the nanoseconds until a delayed one is due. */
+    long flush(long nowNanos, boolean hasCurrentQuorum) {
         LogLimits limits = context.getLimits();
         boolean streaming = !copying && sentIndex >= log.getBase().index();
         while (streaming
@@ -54,14 +63,28 @@ final class FollowerStream {
             EntryBatch batch = log.getBatch(sentIndex, log.getLastIndex(), limits.batchBytes());
             sendAppend(batch, nowNanos, true, hasCurrentQuorum);
             sentIndex += batch.entryCount();
+            lastEntriesNanos = nowNanos;
         }
         boolean heartbeatDue =
                 nowNanos - lastRequestNanos >= context.getTimeouts().heartbeatNanos();
-        if (heartbeatDue
-                || (streaming
-                        && sentCommitIndex < Math.min(state.getLayer(layer).getCommitIndex(), sentIndex))) {
+        long delayNanos = streaming ? getCommitDelayNanos(nowNanos) : Long.MAX_VALUE;
+        if (heartbeatDue || delayNanos <= 0) {
             sendAppend(EntryBatch.EMPTY, nowNanos, heartbeatDue, hasCurrentQuorum);
+            return Long.MAX_VALUE;
         }
+        return delayNanos;
+    }
+
+    private long getCommitDelayNanos(long nowNanos) {
+        long commitIndex = Math.min(state.getLayer(layer).getCommitIndex(), sentIndex);
+        if (sentCommitIndex >= commitIndex) {
+            return Long.MAX_VALUE;
+        }
+        boolean mayDelay =
+                peers.hasHint(followerId, Envelope.ACCEPTS_LATE_COMMITS) && log.findWriteKey(commitIndex) != 0;
+        return mayDelay
+                ? lastEntriesNanos + context.getTimeouts().heartbeatNanos() / COMMIT_DELAY_DIVISOR - nowNanos
+                : 0;
     }
 
     void setRequiredErasedIndex(long value) {

@@ -60,7 +60,7 @@ public final class Leader {
         acknowledgements = new Acknowledgements(context.config(), log, context.getNowNanos());
         for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
             if (nodeId != context.getNodeId()) {
-                streams.put(nodeId, new FollowerStream(state, layer, nodeId, snapshots));
+                streams.put(nodeId, new FollowerStream(state, peers, layer, nodeId, snapshots));
             }
         }
         appendJumpAfterRestore();
@@ -140,10 +140,10 @@ public final class Leader {
         acknowledgements.discard(nodeId);
     }
 
-    /** Sends new entries, commit indexes and heartbeats. */
-    public void flush(long nowNanos) {
+    /** Sends new entries, commit indexes and heartbeats. Returns the nanoseconds until a delayed commit index is due. */
+    public long flush(long nowNanos) {
         if (!state.isLeader(layer)) {
-            return;
+            return Long.MAX_VALUE;
         }
         if (nowNanos - ownAcknowledgementNanos >= context.getTimeouts().heartbeatNanos()) {
             acknowledgeOwnLog();
@@ -157,9 +157,11 @@ public final class Leader {
                 && acknowledgements
                         .countSince(nowNanos - context.getTimeouts().getContactNanos())
                         .hasCurrentMajority();
+        long delayNanos = Long.MAX_VALUE;
         for (FollowerStream stream : streams.values()) {
-            stream.flush(nowNanos, hasCurrentQuorum);
+            delayNanos = Math.min(delayNanos, stream.flush(nowNanos, hasCurrentQuorum));
         }
+        return delayNanos;
     }
 
     /** Steps down without a quorum, or if only this node's disk is stalled; an election cannot cure a common stall. */

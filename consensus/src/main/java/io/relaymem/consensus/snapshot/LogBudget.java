@@ -33,6 +33,7 @@ final class LogBudget {
     private final PeerTable peers;
     private final ChunkServer server;
     private final long[] lastReachableNanos;
+    private long lastWritableNanos;
 
     LogBudget(ReplicaState state, PeerTable peers, ChunkServer server) {
         this.server = server;
@@ -42,6 +43,7 @@ final class LogBudget {
         this.peers = peers;
         this.lastReachableNanos = new long[context.getNodeCount() + 1];
         Arrays.fill(lastReachableNanos, context.getNowNanos());
+        this.lastWritableNanos = context.getNowNanos();
     }
 
     /** Returns the memory of the history's entries after {@code snapshot}, through each layer's {@code lastIndex}. */
@@ -74,11 +76,17 @@ final class LogBudget {
         long uncoveredBytes =
                 getUncoveredBytes(state, latest, layer -> Math.max(layer.getCommitIndex(), layer.getAppliedIndex()));
         boolean isFull = uncoveredBytes >= limits.maxLogBytes();
+        if (!isFull) {
+            lastWritableNanos = nowNanos;
+        }
+        // Peers that became full through the same entries need a commit index, a tick and a report to tell so.
+        boolean hasAwaitedPeers =
+                nowNanos - lastWritableNanos > 2 * context.getTimeouts().heartbeatNanos();
         state.setLogPressure(new LogPressure(
                 isFull,
                 isFull || isFullPeerNeeded(nowNanos),
                 uncoveredBytes >= limits.maxLogBytes() * 5 / 4,
-                isFull && hasWritablePeerMajority(nowNanos)));
+                hasAwaitedPeers && hasWritablePeerMajority(nowNanos)));
         if (latest != null) {
             long freeBytes = Math.max(0, limits.maxLogBytes() - uncoveredBytes);
             long retentionBytes = Math.min(freeBytes, limits.maxBytes());

@@ -59,7 +59,7 @@ final class NodeProcess implements StateMachineHook {
                 new UUID(0, 0),
                 node.getNodeId(),
                 settings.nodeCount(),
-                () -> getCore().getReplica().getReportView(),
+                () -> getCore().getReplica().serveProbe(),
                 () -> getCore().getEngine());
         SeededRandom applyRandom = cluster.getApplyRandom();
         this.applyThreads = applyRandom == null

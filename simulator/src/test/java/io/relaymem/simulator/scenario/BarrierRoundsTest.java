@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.consensus.message.Message;
 import io.relaymem.simulator.cluster.RecallAttempt;
+import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
+import io.relaymem.simulator.script.Script;
 import org.junit.jupiter.api.Test;
 
 /** The latency and the messages of barrier rounds, in simulated time. */
@@ -44,6 +46,37 @@ class BarrierRoundsTest extends Scenario {
 
         assertThat((double) load.barrierMessageCount / load.recallNanos.size()).isBetween(3.0, 4.5);
         assertThat(getPercentile(load.recallNanos, 99)).isLessThan(2_500 * MICROSECOND);
+    }
+
+    @Test
+    void roundsShareTheRequestToAPeerInTheSameZone() {
+        script.enterRaftPhase(A);
+        OpenLoopLoad load = new OpenLoopLoad(
+                script, packet -> (packet.sender() + 1) / 2 == (packet.receiver() + 1) / 2 ? 0 : 1_500 * MICROSECOND);
+
+        load.runRequests(
+                A,
+                1_200,
+                1_000,
+                (request, completion) ->
+                        script.getCluster().submitRecall(D, request).runWhenFinished(completion));
+        assertThat((double) load.barrierMessageCount / load.recallNanos.size()).isLessThan(3.1);
+        assertThat(getPercentile(load.recallNanos, 50)).isLessThan(1_800 * MICROSECOND);
+    }
+
+    @Test
+    void commitsTravelWithTheNextEntriesUntilAFollowerNeedsThem() {
+        script.enterRaftPhase(A);
+        OpenLoopLoad load = new OpenLoopLoad(script, 0);
+        load.runRequests(A, 3_500, 2_000);
+        assertThat((double) load.commitMessageCount / load.writeNanos.size()).isLessThan(0.5);
+
+        for (int count = 0; count < 3; count++) {
+            long index = script.commitWrite(A).getCommittedEntries().getFirst().index();
+            RecallAttempt recall = script.getCluster().submitRecall(E, Requests.createList(Script.NAMESPACE, index));
+            script.runFor(MILLISECOND);
+            assertThat(recall.isServed()).isTrue();
+        }
     }
 
     @Test

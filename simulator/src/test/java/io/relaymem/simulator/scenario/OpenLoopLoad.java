@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Poisson arrivals of 30 writes to 250 recalls over 300 Zipf-distributed namespaces, timed at the nodes. */
@@ -26,6 +27,7 @@ final class OpenLoopLoad implements ClusterObserver {
     final List<Long> recallNanos = new ArrayList<>();
     final List<Long> writeNanos = new ArrayList<>();
     long barrierMessageCount;
+    long commitMessageCount;
 
     private final Script script;
     private final EventQueue events;
@@ -36,11 +38,17 @@ final class OpenLoopLoad implements ClusterObserver {
 
     /** Adds {@code roundTripNanos} to every link, and runs until the nodes have measured it. */
     OpenLoopLoad(Script script, long roundTripNanos) {
+        this(script, _ -> roundTripNanos);
+    }
+
+    OpenLoopLoad(Script script, ToLongFunction<Packet> roundTripNanos) {
         this.script = script;
         this.events = script.getCluster().getEvents();
         Arrays.parallelPrefix(cumulativeWeights, Double::sum);
         script.getNetwork().interceptMessages(packet -> {
-            events.scheduleEvent(roundTripNanos / 2, () -> script.getNetwork().deliverPacket(packet));
+            events.scheduleEvent(
+                    roundTripNanos.applyAsLong(packet) / 2,
+                    () -> script.getNetwork().deliverPacket(packet));
             return true;
         });
         script.runFor(5 * SECOND);
@@ -55,6 +63,8 @@ final class OpenLoopLoad implements ClusterObserver {
     public void onDelivered(Packet packet) {
         if (packet.message() instanceof Message.Barrier || packet.message() instanceof Message.BarrierReply) {
             barrierMessageCount++;
+        } else if (packet.message() instanceof Message.Append append && !append.needsReply()) {
+            commitMessageCount++;
         }
     }
 
