@@ -15,7 +15,7 @@ import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import java.util.Objects;
 
-/** Sends a leader's log to one follower: pipelined appends, the copy that a fence needs, or a snapshot offer. */
+/** Sends a leader's log to one follower: pipelined appends from memory or disk, the copy that a fence needs, or a snapshot offer. */
 final class FollowerStream {
     /** A late commit index waits at most for the heartbeat interval divided by this, which the next write usually precedes. */
     private static final int COMMIT_DELAY_DIVISOR = 8;
@@ -27,6 +27,7 @@ final class FollowerStream {
     private final EntryLog log;
     private final int followerId;
     private final SnapshotSource snapshots;
+    private final StoredEntries stored;
 
     /** The entries after this index, through {@link #sentIndex}, are in flight. */
     private long windowStartIndex;
@@ -38,6 +39,7 @@ final class FollowerStream {
     private long requiredErasedIndex;
     private int attempt;
     private boolean copying;
+    private boolean hasCurrentQuorum;
 
     FollowerStream(ReplicaState state, PeerTable peers, Layer layer, int followerId, SnapshotSource snapshots) {
         this.peers = peers;
@@ -47,6 +49,7 @@ final class FollowerStream {
         this.log = state.getLog(layer);
         this.followerId = followerId;
         this.snapshots = snapshots;
+        this.stored = new StoredEntries(state, layer, this::sendStoredEntries);
         this.sentIndex = log.getLastIndex();
         this.windowStartIndex = sentIndex;
         this.lastRequestNanos = context.getNowNanos();
@@ -54,14 +57,18 @@ final class FollowerStream {
     }
 
     /** Sends the new entries that fit the window; if there are none, a due heartbeat or a new commit index. Returns the nanoseconds until a delayed one is due. */
-    long flush(long nowNanos, boolean hasCurrentQuorum) {
+    long flush(long nowNanos, boolean isCommitting) {
+        hasCurrentQuorum = isCommitting;
+        if (!copying && sentIndex < log.getBase().index()) {
+            stored.readAfter(sentIndex);
+        }
         LogLimits limits = context.getLimits();
         boolean streaming = !copying && sentIndex >= log.getBase().index();
         while (streaming
                 && sentIndex < log.getLastIndex()
                 && log.getByteCount(windowStartIndex, sentIndex) < limits.inFlightBytes()) {
             EntryBatch batch = log.getBatch(sentIndex, log.getLastIndex(), limits.batchBytes());
-            sendAppend(batch, nowNanos, true, hasCurrentQuorum);
+            sendAppend(log.getPosition(sentIndex), batch, nowNanos, true);
             sentIndex += batch.entryCount();
             lastEntriesNanos = nowNanos;
         }
@@ -69,7 +76,7 @@ final class FollowerStream {
                 nowNanos - lastRequestNanos >= context.getTimeouts().heartbeatNanos();
         long delayNanos = streaming ? getCommitDelayNanos(nowNanos) : Long.MAX_VALUE;
         if (heartbeatDue || delayNanos <= 0) {
-            sendAppend(EntryBatch.EMPTY, nowNanos, heartbeatDue, hasCurrentQuorum);
+            sendAppend(findHeartbeatPosition(), EntryBatch.EMPTY, nowNanos, heartbeatDue);
             return Long.MAX_VALUE;
         }
         return delayNanos;
@@ -104,12 +111,13 @@ final class FollowerStream {
             case MATCHED -> {
                 windowStartIndex = Math.max(windowStartIndex, reply.index());
                 sentIndex = Math.max(sentIndex, reply.index());
+                stored.onMatched(reply.index());
                 // A heartbeat's reply overtakes a copy's only if the copy was lost. The fence then asks for another.
                 copying = false;
             }
             case MISMATCHED -> {
                 restartAfter(Math.min(reply.index(), log.getLastIndex()));
-                if (sentIndex < log.getBase().index() && mayOfferSnapshot) {
+                if (sentIndex < log.getBase().index() && !stored.hasEntriesAfter(sentIndex) && mayOfferSnapshot) {
                     offerSnapshot();
                 }
                 if (sentIndex >= log.getBase().index()) {
@@ -128,11 +136,34 @@ final class FollowerStream {
         sentIndex = index;
         windowStartIndex = index;
         copying = false;
+        stored.restart();
     }
 
-    private void sendAppend(EntryBatch batch, long nowNanos, boolean needsReply, boolean hasCurrentQuorum) {
-        // While the follower needs a snapshot, heartbeats name the base, which reveals when it has caught up.
-        Position previous = log.getPosition(Math.max(sentIndex, log.getBase().index()));
+    private void sendStoredEntries(Position previous, EntryBatch batch) {
+        if (copying || previous.index() != sentIndex) {
+            return;
+        }
+        if (stored.getSentEnd() == null) {
+            // The follower refuses the heartbeats that were sent during the first read.
+            attempt++;
+        }
+        sendAppend(previous, batch, context.getNowNanos(), true);
+        stored.onSent(previous, batch);
+        sentIndex += batch.entryCount();
+    }
+
+    /** While the follower needs a snapshot, heartbeats name the base, which reveals when it has caught up. */
+    private Position findHeartbeatPosition() {
+        if (sentIndex >= log.getBase().index()) {
+            return log.getPosition(sentIndex);
+        }
+        Position storedEnd = stored.getSentEnd();
+        return storedEnd != null && storedEnd.index() == sentIndex && stored.hasEntriesAfter(sentIndex)
+                ? storedEnd
+                : log.getBase();
+    }
+
+    private void sendAppend(Position previous, EntryBatch batch, long nowNanos, boolean needsReply) {
         sentCommitIndex = state.getLayer(layer).getCommitIndex();
         context.send(
                 followerId,

@@ -77,10 +77,10 @@ final class ChunkServer {
 
     /** Ends the downloads after which the peer would need another, because the log that continues them is dropped. */
     void releaseTransfersWithoutLog() {
-        if (transfersByNodeId.values().removeIf(transfer -> {
-            Position position = transfer.snapshot().metadata().position();
-            return position.index() < state.getLog(position.layer()).getBase().index();
-        })) {
+        if (transfersByNodeId
+                .values()
+                .removeIf(transfer -> !state.canSupplyEntriesAfter(
+                        transfer.snapshot().metadata().position()))) {
             updateRetainedSnapshots();
         }
     }

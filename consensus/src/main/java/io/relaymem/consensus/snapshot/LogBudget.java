@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the in-memory logs bounded: it drops covered entries, and applies backpressure if too many are uncovered. */
 final class LogBudget {
     /** A peer that has been silent for this many contact timeouts is not merely restarting. */
-    private static final int ABSENCE_CONTACT_COUNT = 32;
+    static final int ABSENCE_CONTACT_COUNT = 32;
 
     /** For an absent peer, the log is retained only up to the snapshot's size divided by this. */
     private static final int ABSENT_RETENTION_DIVISOR = 32;

@@ -39,6 +39,7 @@ public final class Snapshots implements StorageCommands {
     private final SnapshotStore store;
     private final SnapshotTrigger trigger;
     private final LogBudget logBudget;
+    private final WalRetention retention;
     private final LogCompactor compactor;
     private final FileCompaction compaction;
     private final ChunkServer server;
@@ -72,6 +73,7 @@ public final class Snapshots implements StorageCommands {
         this.compactor = new LogCompactor(state);
         this.server = new ChunkServer(state, () -> activity != Activity.IDLE);
         this.logBudget = new LogBudget(state, peers, server);
+        this.retention = new WalRetention(state, peers, server);
         this.compaction = new FileCompaction(state, server);
         this.latest = latest;
         this.installListener = installListener;
@@ -128,6 +130,9 @@ public final class Snapshots implements StorageCommands {
             idleActions.runWhenIdle(() -> createSnapshot(compaction.needsSnapshot()));
         }
         logBudget.enforceLimits(latest, nowNanos);
+        if (latest != null) {
+            retention.updateRetention(latest, nowNanos);
+        }
     }
 
     /**
@@ -289,6 +294,7 @@ public final class Snapshots implements StorageCommands {
             server.releaseTransfers();
         }
         latest = snapshot;
+        retention.updateRetention(snapshot, context.getNowNanos());
         boolean isWalReleasable = compactor.releaseWal(snapshot.metadata());
         context.reportEvent(ReplicaListener.Event.SNAPSHOT_CREATED, describe(snapshot));
         if (isForCompaction) {

@@ -126,6 +126,15 @@ public final class ReplicaState {
         return !isQuarantined() || peerEnd.isAtLeast(getLog(peerEnd.layer()).getBase());
     }
 
+    /** Returns whether the memory or the WAL holds the entries after the index of {@code position}. */
+    public boolean canSupplyEntriesAfter(Position position) {
+        Layer layer = position.layer();
+        return position.index()
+                >= Math.min(
+                        getLog(layer).getBase().index(),
+                        context.ports().storedLog().getBaseIndex(layer));
+    }
+
     /** Returns whether this node campaigns, and whether a leader may resign in its favour. */
     public boolean mayLead() {
         return !stopping && acceptsClients && !isQuarantined() && !hasDiskFault() && !logPressure.yieldsLeadership();
