@@ -9,27 +9,6 @@ import io.relaymem.consensus.log.Position;
  * all run on the replica's thread.
  */
 public interface StoredLog {
-    /** Holds no entry. */
-    StoredLog NONE = new StoredLog() {
-        @Override
-        public long getBaseIndex(Layer layer) {
-            return Long.MAX_VALUE;
-        }
-
-        @Override
-        public long getByteCount(Layer layer, long previousIndex) {
-            return 0;
-        }
-
-        @Override
-        public void retainAfter(Layer layer, long index) {}
-
-        @Override
-        public void readEntries(Layer layer, long previousIndex, long lastIndex, int maxBytes, Reader reader) {
-            throw new IllegalStateException("no entry after previousIndex " + previousIndex + " is stored");
-        }
-    };
-
     /** Receives the one result of a read. */
     interface Reader {
         /** {@code entries} follow {@code previous}, and are borrowed. */

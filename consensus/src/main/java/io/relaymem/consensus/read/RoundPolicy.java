@@ -30,7 +30,8 @@ final class RoundPolicy {
     /** A shorter deferral would rarely let two rounds share a request. */
     private static final long MIN_DEFERRAL_NANOS = 400_000;
 
-    private static final int DEFERRAL_PERCENT = Integer.getInteger("x.defer", 66);
+    /** The share of a near peer's lead that its request waits. The rest covers jitter and a late timer. */
+    private static final int DEFERRAL_PERCENT = 66;
 
     private final ReplicaState state;
     private final RoundTrips roundTrips;

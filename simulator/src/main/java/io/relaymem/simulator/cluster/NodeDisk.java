@@ -39,6 +39,12 @@ public final class NodeDisk {
     NodeDisk(SimulatedNode node, long seed) {
         this.node = node;
         this.device = new SimulatedDisk(seed);
+        setFreeBytes(0);
+    }
+
+    /** Sets the space for WAL segments that only a lagging peer needs. There is none at first, so that a few writes cause a download. */
+    public void setFreeBytes(long byteCount) {
+        device.setFreeBytes(byteCount);
     }
 
     public DiskImage copyImage() {

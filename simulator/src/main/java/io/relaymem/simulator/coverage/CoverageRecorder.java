@@ -66,6 +66,18 @@ public final class CoverageRecorder implements ClusterObserver {
             coverage.recordState(
                     fetch.kind() == RoundKind.SEAL ? RareState.FETCH_FOR_FENCE : RareState.FETCH_FOR_LEASE);
         }
+        if (packet.message() instanceof Message.Append append
+                && append.entries().entryCount() > 0) {
+            SimulatedNode sender = cluster.getNode(packet.sender());
+            recordIf(
+                    sender.isRunning()
+                            && append.previous().index()
+                                    < sender.getState()
+                                            .getLog(append.previous().layer())
+                                            .getBase()
+                                            .index(),
+                    RareState.ENTRIES_SENT_FROM_WAL);
+        }
         recordIf(packet.message() instanceof Message.FetchSnapshot, RareState.FETCH_ANSWERED_WITH_SNAPSHOT);
         recordIf(packet.message() instanceof Message.Resignation, RareState.LEADERSHIP_TRANSFERRED);
     }

@@ -24,6 +24,9 @@ public final class RandomRun {
     /** Of this many seeds, four start at cluster version 1, and three of those are upgraded under faults. */
     private static final int VERSION_SEED_INTERVAL = 11;
 
+    /** In five of this many seeds, the disks have 4 KiB to 1 MiB for the entries of lagging peers. */
+    private static final int RETENTION_SEED_INTERVAL = 17;
+
     private static final int CONNECTION_SEED_INTERVAL = 199;
 
     /** What a run did. {@code failure} is null if it passed. */
@@ -66,6 +69,11 @@ public final class RandomRun {
                 clockFaults.startSteps();
                 if (hasApplyThreads(seed)) {
                     cluster.enableApplyThreads(new SeededRandom(Long.reverse(seed)));
+                }
+                if (Math.floorMod(seed, RETENTION_SEED_INTERVAL) < RETENTION_SEED_INTERVAL / 3) {
+                    cluster.getNodes()
+                            .forEach(node -> node.getDisk()
+                                    .setFreeBytes(1L << (12 + Math.floorMod(seed, RETENTION_SEED_INTERVAL) * 2)));
                 }
                 Script script = new Script(cluster);
                 boolean hadQuorum = runSchedule(script, clockFaults, seed);

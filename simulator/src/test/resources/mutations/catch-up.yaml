@@ -1,0 +1,41 @@
+# Each entry removes one rule of catching up from the WAL.
+
+- name: deposed_leader_sends_stored_entries
+  rule: Entries that were read from the WAL are sent only in the same leadership
+  test: scenario.CatchUpTest#deposedLeaderDoesNotSendWhatItWasReading
+  edits:
+    - in: consensus.replication.StoredEntries
+      from: "state.getLayer(layer).getRoleVersion() == roleVersion"
+      to: "true"
+
+- name: transfer_ends_without_log_in_memory
+  rule: A download continues while the WAL holds the log after it
+  test: scenario.CatchUpTest#downloadThatIsSlowerThanTheLogIsNotRepeated
+  edits:
+    - in: consensus.state.ReplicaState
+      from: "context.ports().storedLog().getBaseIndex(layer)"
+      to: "Long.MAX_VALUE"
+
+- name: only_the_leader_retains
+  rule: Every node retains the WAL for a lagging peer
+  test: scenario.CatchUpTest#restartedNodeNeedsNoDownloadAlsoFromANewLeader
+  edits:
+    - in: consensus.snapshot.WalRetention
+      from: "other == layer ?"
+      to: "other == layer && state.isLeader(layer) ?"
+
+- name: earlier_report_ends_retention
+  rule: A report of a position that no node can continue does not end the retention
+  test: scenario.CatchUpTest#earlierPositionInAReportDoesNotEndTheRetention
+  edits:
+    - in: consensus.snapshot.WalRetention
+      from: "!needed.equals(neededPositions[nodeId]) && state.canSupplyEntriesAfter(needed)"
+      to: "!needed.equals(neededPositions[nodeId])"
+
+- name: retention_without_progress
+  rule: A peer without progress keeps no more log than a snapshot
+  test: scenario.CatchUpTest#absentNodeKeepsNoMoreLogThanASnapshot
+  edits:
+    - in: consensus.snapshot.WalRetention
+      from: "(hasProgress ||"
+      to: "(true ||"
