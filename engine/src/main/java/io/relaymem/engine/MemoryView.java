@@ -36,7 +36,7 @@ public final class MemoryView {
 
     /** Returns at least the total length of all fields. */
     public int getStoredBytes() {
-        return MemoryRecord.getImageLength(record);
+        return MemoryRecord.getBodyLength(record);
     }
 
     public int getTagCount() {

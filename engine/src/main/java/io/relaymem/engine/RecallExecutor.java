@@ -158,7 +158,7 @@ final class RecallExecutor {
             }
             isComplete = namespace == NULL || scan.runStep(namespace, index);
             if (isComplete && !scan.hasDeferredRecords() && canEmitUnderLock(scan.getResults(), sink)) {
-                verifyResults(state, scan);
+                verifyResults(state, request, scan);
                 emitResults(scan, index, sink);
                 return true;
             }
@@ -175,7 +175,7 @@ final class RecallExecutor {
             if (isRestarting) {
                 return false;
             }
-            verifyResults(state, scan);
+            verifyResults(state, request, scan);
             emitResults(scan, pin.getIndex(), sink);
             return true;
         } finally {
@@ -238,11 +238,16 @@ final class RecallExecutor {
         }
     }
 
-    private void verifyResults(EngineState state, Scan scan) {
+    private void verifyResults(EngineState state, RecallRequest request, Scan scan) {
         LongArrayList records = scan.getResults();
+        boolean omitsVectors = !request.withVector() && (scan instanceof GetScan || scan instanceof ListScan);
         try {
             for (int rank = 0; rank < records.size(); rank++) {
-                MemoryRecord.verifyChecksum(records.getLong(rank), checksum);
+                if (omitsVectors) {
+                    MemoryRecord.verifyReplyChecksum(records.getLong(rank), checksum);
+                } else {
+                    MemoryRecord.verifyChecksum(records.getLong(rank), checksum);
+                }
             }
         } catch (DamagedStateException error) {
             state.getSignals().reportDamage(error);

@@ -29,6 +29,12 @@ public final class NativeChecksum {
 
     /** {@code length} must be below 1 GiB. */
     public int computeChecksum(long address, int length) {
+        checksum.reset();
+        return extendChecksum(address, length);
+    }
+
+    /** Returns the checksum of the ranges since the last {@link #computeChecksum}, including its own, and this one. */
+    public int extendChecksum(long address, int length) {
         long windowNumber = address >>> WINDOW_BITS;
         long windowAddress = windowNumber << WINDOW_BITS;
         int index = (int) windowNumber & (CACHED_WINDOW_COUNT - 1);
@@ -39,7 +45,6 @@ public final class NativeChecksum {
                     .asByteBuffer();
         }
         int offset = (int) (address - windowAddress);
-        checksum.reset();
         checksum.update(windowBuffers[index].limit(offset + length).position(offset));
         return (int) checksum.getValue();
     }

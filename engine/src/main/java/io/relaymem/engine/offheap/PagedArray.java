@@ -1,6 +1,7 @@
 package io.relaymem.engine.offheap;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
+import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
 import static io.relaymem.engine.offheap.NativeMemory.putInt;
@@ -9,7 +10,8 @@ import static io.relaymem.engine.offheap.NativeMemory.putLong;
 /**
  * Operations on off-heap arrays of fixed-size elements that grow and shrink at the end. Only the last page is ever
  * copied, and at most two growth steps are unused. An array is the address of {@link #HEADER_BYTES} bytes, which are
- * zero for an empty array; an empty array owns no memory.
+ * zero for an empty array; an empty array owns no memory. Elements of whole cache lines are aligned to them, so that no
+ * SIMD load spans two.
  */
 public final class PagedArray {
     public static final int HEADER_BYTES = 16;
@@ -25,10 +27,14 @@ public final class PagedArray {
     private final int pageShift;
     private final int stepElements;
 
+    /** One less than the alignment of a page's first element; 0 if the allocator's alignment suffices. */
+    private final int alignmentMask;
+
     public PagedArray(Allocator allocator, int elementBytes) {
         this.allocator = allocator;
         this.elementBytes = elementBytes;
         this.stepElements = Integer.highestOneBit(Math.max(1, MIN_STEP_BYTES / elementBytes));
+        this.alignmentMask = elementBytes % Prefetcher.LINE_BYTES == 0 ? Prefetcher.LINE_BYTES - 1 : 0;
         int pageElements = Math.clamp(MAX_PAGE_BYTES / elementBytes, 1, 32 * stepElements);
         this.pageShift = Integer.numberOfTrailingZeros(Integer.highestOneBit(pageElements));
     }
@@ -39,7 +45,7 @@ public final class PagedArray {
 
     public long getElementAddress(long array, int index) {
         long page = getLong(getLong(array + DIRECTORY) + (long) (index >>> pageShift) * Long.BYTES);
-        return page + (long) (index & ((1 << pageShift) - 1)) * elementBytes;
+        return getFirstElement(page) + (long) (index & ((1 << pageShift) - 1)) * elementBytes;
     }
 
     /** Queues the directory entry that {@link #getElementAddress} reads. */
@@ -78,8 +84,22 @@ public final class PagedArray {
 
     private void resizeLastPage(long array, int pageIndex, int capacity) {
         long entry = getLong(array + DIRECTORY) + (long) pageIndex * Long.BYTES;
-        putLong(entry, allocator.reallocate(getLong(entry), (capacity - (pageIndex << pageShift)) * elementBytes));
+        int firstIndex = pageIndex << pageShift;
+        long page = getLong(entry);
+        int paddingBytes = alignmentMask & -Long.BYTES;
+        long resized =
+                capacity == firstIndex ? NULL : allocator.allocate((capacity - firstIndex) * elementBytes + paddingBytes);
+        if (page != NULL) {
+            long copiedCount = Math.min(capacity, getInt(array + CAPACITY)) - firstIndex;
+            copyBytes(getFirstElement(page), getFirstElement(resized), copiedCount * elementBytes);
+            allocator.free(page);
+        }
+        putLong(entry, resized);
         putInt(array + CAPACITY, capacity);
+    }
+
+    private long getFirstElement(long page) {
+        return (page + alignmentMask) & ~alignmentMask;
     }
 
     private void resizeDirectory(long array, int pageCount) {

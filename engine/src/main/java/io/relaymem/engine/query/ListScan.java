@@ -35,6 +35,7 @@ public final class ListScan implements Scan {
     private @Nullable Filter requestedFilter;
     private @Nullable RecordFilter filter;
     private @Nullable NarrowedRecords narrowed;
+    private boolean returnsVectors;
     private boolean isFirstStep;
     private int readsPerStep;
     private int signature;
@@ -76,6 +77,7 @@ public final class ListScan implements Scan {
         readsPerStep = RecordFilter.limitStepSize(filter, MAX_READS_PER_STEP);
         requestedFilter = request.filter();
         narrowed = null;
+        returnsVectors = request.withVector();
         isFirstStep = true;
         limit = request.limit();
         resumeRecord = NULL;
@@ -259,8 +261,7 @@ public final class ListScan implements Scan {
     }
 
     private void addMatches(LongArrayList records, int maxResultCount) {
-        // Without a filter nearly all of them are results, whose checksums cover the whole record.
-        if (filter == null) {
+        if (returnsVectors && filter == null) {
             MemoryRecord.prefetchRecords(records, prefetcher);
         } else {
             MemoryRecord.prefetchReplyFields(records, prefetcher);

@@ -32,12 +32,13 @@ import org.jspecify.annotations.Nullable;
  * store, never changes; a write replaces the whole record.
  *
  * <pre>
- * namespace (6) | reference count (2) | vector slot (4) | checksum (4) | image
+ * namespace (6) | reference count (2) | vector slot (4) | checksum (4) | reply checksum (4) | image
  * image: flags (1) | version (6) | created (6) | updated (6) | body | expiry time (8, if it expires) | history
  * </pre>
  *
  * <p>The six high bits of the flags extend the version to 54 bits. Only a rewritten memory has a {@link VersionHistory}.
- * The checksum is the CRC-32C of the image when the record entered its namespace. No file holds it.
+ * The checksum is the CRC-32C of the image when the record entered its namespace. The reply checksum omits the vector and
+ * the history, so that most recalls need not load them. No file holds either.
  */
 public final class MemoryRecord {
     /** The expiry time of a memory that does not expire. */
@@ -47,12 +48,13 @@ public final class MemoryRecord {
     private static final int REFERENCE_COUNT = 6;
     private static final int VECTOR_SLOT = 8;
     private static final int CHECKSUM = 12;
-    private static final int IMAGE = 16;
-    private static final int FLAGS = 16;
-    private static final int VERSION = 17;
-    private static final int CREATED_AT = 23;
-    private static final int UPDATED_AT = 29;
-    private static final int BODY = 35;
+    private static final int REPLY_CHECKSUM = 16;
+    private static final int IMAGE = 20;
+    private static final int FLAGS = IMAGE;
+    private static final int VERSION = FLAGS + 1;
+    private static final int CREATED_AT = VERSION + 6;
+    private static final int UPDATED_AT = CREATED_AT + 6;
+    private static final int BODY = UPDATED_AT + 6;
 
     private static final int HAS_EXPIRY = 1;
     private static final int HAS_HISTORY = 2;
@@ -215,9 +217,15 @@ public final class MemoryRecord {
 
     /** Throws {@link DamagedStateException} if the image does not match the checksum. */
     public static void verifyChecksum(long record, NativeChecksum checksum) {
-        if (checksumImage(record, checksum) != getInt(record + CHECKSUM)) {
-            throw new DamagedStateException(
-                    "the memory with version " + getVersion(record) + " does not match its checksum");
+        if (checksum.computeChecksum(getImageAddress(record), getImageLength(record)) != getInt(record + CHECKSUM)) {
+            throw createDamageError(record);
+        }
+    }
+
+    /** Like {@link #verifyChecksum}, for all fields but the vector and the history. */
+    public static void verifyReplyChecksum(long record, NativeChecksum checksum) {
+        if (computeReplyChecksum(record, checksum) != getInt(record + REPLY_CHECKSUM)) {
+            throw createDamageError(record);
         }
     }
 
@@ -229,9 +237,12 @@ public final class MemoryRecord {
         return imageHash;
     }
 
-    /** Sets the checksum of a new record, and returns the hash of its image. */
-    static long initializeChecksum(long record) {
-        putInt(record + CHECKSUM, checksumImage(record, NativeChecksum.getForCurrentThread()));
+    /** Sets the checksums of a new record, and returns the hash of its image. */
+    static long initializeChecksums(long record) {
+        NativeChecksum checksum = NativeChecksum.getForCurrentThread();
+        putInt(record + REPLY_CHECKSUM, computeReplyChecksum(record, checksum));
+        long vector = getVectorAddress(record);
+        putInt(record + CHECKSUM, checksum.extendChecksum(vector, (int) (getImageEnd(record) - vector)));
         return hashImage(record);
     }
 
@@ -245,11 +256,17 @@ public final class MemoryRecord {
         return order != 0 ? order : compareIds(second, first);
     }
 
-    /** Loads the records' headers, ids and tags, and the start of their texts. */
+    /** Loads what {@link #verifyReplyChecksum} reads, or the start of it in large records. */
     public static void prefetchReplyFields(LongArrayList records, Prefetcher prefetcher) {
         long[] elements = records.elements();
-        for (int i = 0; i < records.size(); i++) {
-            prefetcher.loadEightLines(elements[i]);
+        int count = Math.min(records.size(), elements.length);
+        prefetcher.loadLinePairs(elements, count);
+        for (int i = 0; i < count; i++) {
+            long record = elements[i];
+            long vector = getVectorAddress(record);
+            prefetcher.loadSixLines(record + 2 * Prefetcher.LINE_BYTES, vector - 1);
+            // The product is 0 without an expiry time. A branch would discard the loads in progress.
+            prefetcher.loadLine(record + (getUnsignedByte(record + FLAGS) & HAS_EXPIRY) * (getBodyEnd(record) - record));
         }
     }
 
@@ -268,13 +285,13 @@ public final class MemoryRecord {
     /** Loads whole records, or the start of large ones. */
     public static void prefetchRecords(LongArrayList records, Prefetcher prefetcher) {
         long[] elements = records.elements();
-        // One line of each record first starts all page walks together.
-        for (int i = 0; i < records.size(); i++) {
-            prefetcher.addLine(elements[i]);
-        }
-        prefetcher.loadLines();
-        for (int i = 0; i < records.size(); i++) {
-            prefetcher.loadTwelveLines(elements[i]);
+        int count = Math.min(records.size(), elements.length);
+        prefetcher.loadLinePairs(elements, count);
+        for (int i = 0; i < count; i++) {
+            long record = elements[i];
+            long lastAddress = getBodyEnd(record) + Long.BYTES;
+            prefetcher.loadSixLines(record + 2 * Prefetcher.LINE_BYTES, lastAddress);
+            prefetcher.loadSixLines(record + 8 * Prefetcher.LINE_BYTES, lastAddress);
         }
     }
 
@@ -357,8 +374,15 @@ public final class MemoryRecord {
                 && MemoryBody.isWellFormed(new UnsafeBuffer(bytes, bodyStart, bodyLength), dimension);
     }
 
-    private static int checksumImage(long record, NativeChecksum checksum) {
-        return checksum.computeChecksum(getImageAddress(record), getImageLength(record));
+    private static int computeReplyChecksum(long record, NativeChecksum checksum) {
+        long image = getImageAddress(record);
+        return checksum.computeChecksum(image, (int) (getVectorAddress(record) - image))
+                ^ Long.hashCode(getExpiresAtMs(record));
+    }
+
+    private static DamagedStateException createDamageError(long record) {
+        return new DamagedStateException(
+                "the memory with version " + getVersion(record) + " does not match its checksum");
     }
 
     private static long hashImage(long record) {
@@ -378,7 +402,7 @@ public final class MemoryRecord {
         return getVectorAddress(record) + getVectorLength(record);
     }
 
-    private static int getBodyLength(long record) {
+    public static int getBodyLength(long record) {
         return (int) (getBodyEnd(record) - record - BODY);
     }
 }

@@ -119,7 +119,7 @@ public final class Namespace {
 
     /** Adds a new record to the totals if {@code sign} is 1, and verifies and subtracts a record if {@code sign} is -1. */
     static void updateTotals(long namespace, long record, long sign) {
-        long imageHash = sign > 0 ? MemoryRecord.initializeChecksum(record) : MemoryRecord.verifyImage(record);
+        long imageHash = sign > 0 ? MemoryRecord.initializeChecksums(record) : MemoryRecord.verifyImage(record);
         putLong(namespace + DIGEST, getDigest(namespace) + sign * combineWithName(namespace, imageHash));
         putLong(namespace + LOGICAL_BYTES, getLogicalBytes(namespace) + sign * MemoryRecord.getLogicalBytes(record));
         putLong(namespace + TAG_COUNT, getTagCount(namespace) + sign * MemoryRecord.getTagCount(record));
