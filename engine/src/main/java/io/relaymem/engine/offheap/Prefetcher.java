@@ -57,44 +57,26 @@ public final class Prefetcher {
 
     /** Loads the queued lines and empties the queue. */
     public void loadLines() {
-        long[] queue = addresses;
-        int count = Math.min(size, queue.length);
-        int sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += getUnsignedByte(queue[i]);
-        }
-        checksum += sum;
+        loadFirstLines(addresses, size);
         size = 0;
     }
 
-    public void loadLine(long address) {
-        checksum += getUnsignedByte(address);
-    }
-
-    /** Loads the first two lines at each of the first {@code count} addresses. */
-    public void loadLinePairs(long[] starts, int count) {
+    /** Loads one line at each of the first {@code count} addresses, which starts all page walks together. */
+    public void loadFirstLines(long[] starts, int count) {
         int sum = 0;
-        for (int i = 0; i < Math.min(count, starts.length); i++) {
-            sum += getUnsignedByte(starts[i]) + getUnsignedByte(starts[i] + LINE_BYTES);
+        int end = Math.min(count, starts.length);
+        for (int i = 0; i < end; i++) {
+            sum += getUnsignedByte(starts[i]);
         }
         checksum += sum;
     }
 
-    /**
-     * Loads six lines from {@code address} on, but that of {@code lastAddress} instead of any later one. A loop would
-     * mispredict its exit, which discards the loads in progress.
-     */
-    public void loadSixLines(long address, long lastAddress) {
-        int lastOffset = (int) (lastAddress - address);
-        checksum += getUnsignedByte(address + Math.min(0, lastOffset))
-                + getUnsignedByte(address + Math.min(LINE_BYTES, lastOffset))
-                + getUnsignedByte(address + Math.min(2 * LINE_BYTES, lastOffset))
-                + getUnsignedByte(address + Math.min(3 * LINE_BYTES, lastOffset))
-                + getUnsignedByte(address + Math.min(4 * LINE_BYTES, lastOffset))
-                + getUnsignedByte(address + Math.min(5 * LINE_BYTES, lastOffset));
+    /** Loads 512 bytes at once, in few enough instructions that consecutive calls overlap. */
+    public void loadEightLines(long address) {
+        checksum += sumFourLines(address) + sumFourLines(address + 4 * LINE_BYTES);
     }
 
-    /** Loads 768 bytes at once, in few enough instructions that consecutive calls overlap. */
+    /** Like {@link #loadEightLines}, for 768 bytes. */
     public void loadTwelveLines(long address) {
         checksum +=
                 sumFourLines(address) + sumFourLines(address + 4 * LINE_BYTES) + sumFourLines(address + 8 * LINE_BYTES);

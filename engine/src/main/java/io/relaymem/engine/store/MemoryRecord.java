@@ -256,17 +256,12 @@ public final class MemoryRecord {
         return order != 0 ? order : compareIds(second, first);
     }
 
-    /** Loads what {@link #verifyReplyChecksum} reads, or the start of it in large records. */
+    /** Loads the records' headers, ids and tags, and the start of their texts. */
     public static void prefetchReplyFields(LongArrayList records, Prefetcher prefetcher) {
         long[] elements = records.elements();
-        int count = Math.min(records.size(), elements.length);
-        prefetcher.loadLinePairs(elements, count);
-        for (int i = 0; i < count; i++) {
-            long record = elements[i];
-            long vector = getVectorAddress(record);
-            prefetcher.loadSixLines(record + 2 * Prefetcher.LINE_BYTES, vector - 1);
-            // The product is 0 without an expiry time. A branch would discard the loads in progress.
-            prefetcher.loadLine(record + (getUnsignedByte(record + FLAGS) & HAS_EXPIRY) * (getBodyEnd(record) - record));
+        prefetcher.loadFirstLines(elements, records.size());
+        for (int i = 0; i < records.size(); i++) {
+            prefetcher.loadEightLines(elements[i]);
         }
     }
 
@@ -285,13 +280,9 @@ public final class MemoryRecord {
     /** Loads whole records, or the start of large ones. */
     public static void prefetchRecords(LongArrayList records, Prefetcher prefetcher) {
         long[] elements = records.elements();
-        int count = Math.min(records.size(), elements.length);
-        prefetcher.loadLinePairs(elements, count);
-        for (int i = 0; i < count; i++) {
-            long record = elements[i];
-            long lastAddress = getBodyEnd(record) + Long.BYTES;
-            prefetcher.loadSixLines(record + 2 * Prefetcher.LINE_BYTES, lastAddress);
-            prefetcher.loadSixLines(record + 8 * Prefetcher.LINE_BYTES, lastAddress);
+        prefetcher.loadFirstLines(elements, records.size());
+        for (int i = 0; i < records.size(); i++) {
+            prefetcher.loadTwelveLines(elements[i]);
         }
     }
 
