@@ -26,6 +26,11 @@ public final class MemoryView {
         return namespace;
     }
 
+    /** Returns the address of the {@link MemoryRecord}, for an encoder that reads it directly. */
+    public long getRecord() {
+        return record;
+    }
+
     public ByteView getId() {
         return bytes.setRange(MemoryRecord.getIdAddress(record), MemoryRecord.getIdLength(record));
     }
@@ -115,10 +120,6 @@ public final class MemoryView {
         record = recordAddress;
         score = recordScore;
         currentTagIndex = Integer.MAX_VALUE;
-    }
-
-    long getRecord() {
-        return record;
     }
 
     void setNamespace(byte[] name) {

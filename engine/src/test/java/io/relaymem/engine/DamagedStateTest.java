@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.ErrorCode;
+import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
 import io.relaymem.engine.offheap.ByteLog;
@@ -170,6 +171,27 @@ final class DamagedStateTest {
         assertDamageIsFound(driver.engine::pollEntries);
     }
 
+    @ParameterizedTest
+    @MethodSource("createRecallsThatReadVectors")
+    void recallRefusesDamagedVector(RecallRequest request) {
+        flipBit(MemoryRecord.getVectorAddress(findRecord("old")));
+
+        assertThatThrownBy(() -> driver.recall(request)).hasFieldOrPropertyWithValue("code", ErrorCode.RECOVERING);
+    }
+
+    @Test
+    void recallWithoutVectorRefusesDamagedExpiryTime() {
+        driver.applyOperations(
+                "n",
+                new Operation.Remember(
+                        toBytes("ttl"), toBytes("text"), List.of(), VECTOR, null, 60_000, Operation.ANY_VERSION));
+        long record = findRecord("ttl");
+        flipBit(MemoryRecord.getVectorAddress(record) + MemoryRecord.getVectorLength(record));
+
+        assertThatThrownBy(() -> driver.recall(new RecallRequest.Get(NAMESPACE, toBytes("ttl"), 0, false)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.RECOVERING);
+    }
+
     @Test
     void pinnedRecallRefusesDamagedMemory() {
         for (int i = 0; i < 8; i++) {
@@ -188,7 +210,17 @@ final class DamagedStateTest {
     }
 
     static Stream<RecallRequest> createRecalls() {
-        return Stream.of(createGet("n", "old"), createList("n", 10, null, "dose"), createSearch("n", VECTOR, 1));
+        return Stream.of(
+                createGet("n", "old"),
+                new RecallRequest.Get(NAMESPACE, toBytes("old"), 0, false),
+                createList("n", 10, null, "dose"),
+                createSearch("n", VECTOR, 1));
+    }
+
+    static Stream<RecallRequest> createRecallsThatReadVectors() {
+        return Stream.of(
+                new RecallRequest.Get(NAMESPACE, toBytes("old"), 0, true),
+                new RecallRequest.Search(NAMESPACE, VECTOR, 1, List.of(), -2, 0, false));
     }
 
     private void applyForgets(int count) {

@@ -48,6 +48,18 @@ public final class PagedArray {
         return getFirstElement(page) + (long) (index & ((1 << pageShift) - 1)) * elementBytes;
     }
 
+    /** Writes the addresses of {@code count} elements from {@code firstIndex} on. */
+    public void findElementAddresses(long array, int firstIndex, int count, long[] addresses) {
+        int indexMask = (1 << pageShift) - 1;
+        for (int i = 0; i < count; ) {
+            long address = getElementAddress(array, firstIndex + i);
+            for (int end = Math.min(count, ((firstIndex + i) | indexMask) + 1 - firstIndex); i < end; i++) {
+                addresses[i] = address;
+                address += elementBytes;
+            }
+        }
+    }
+
     /** Queues the directory entry that {@link #getElementAddress} reads. */
     public void prefetchDirectory(long array, int index, Prefetcher prefetcher) {
         prefetcher.addLine(getLong(array + DIRECTORY) + (long) (index >>> pageShift) * Long.BYTES);
@@ -87,8 +99,9 @@ public final class PagedArray {
         int firstIndex = pageIndex << pageShift;
         long page = getLong(entry);
         int paddingBytes = alignmentMask & -Long.BYTES;
-        long resized =
-                capacity == firstIndex ? NULL : allocator.allocate((capacity - firstIndex) * elementBytes + paddingBytes);
+        long resized = capacity == firstIndex
+                ? NULL
+                : allocator.allocate((capacity - firstIndex) * elementBytes + paddingBytes);
         if (page != NULL) {
             long copiedCount = Math.min(capacity, getInt(array + CAPACITY)) - firstIndex;
             copyBytes(getFirstElement(page), getFirstElement(resized), copiedCount * elementBytes);

@@ -31,7 +31,6 @@ final class CoarseScan {
         int blockCount = Math.ceilDiv(range.slotCount(), LANE_COUNT);
         findBlocks(range, blockCount, tagSignature);
         if (VectorBlock.isInterleaved(range.vectors().getDimension())) {
-            loadBlocks(blockCount, range.vectors().getBlockBytes());
             range.query().computeInterleavedSums(blocks, blockCount, sums);
         } else {
             computeContiguousSums(range, blockCount, tagSignature != 0);
@@ -49,9 +48,7 @@ final class CoarseScan {
 
     private void findBlocks(SlotRange range, int blockCount, int tagSignature) {
         VectorIndex vectors = range.vectors();
-        for (int i = 0; i < blockCount; i++) {
-            blocks[i] = vectors.getBlock(range.namespace(), range.startSlot() + i * LANE_COUNT);
-        }
+        vectors.findBlocks(range.namespace(), range.startSlot(), blockCount, blocks);
         if (tagSignature == 0) {
             Arrays.fill(laneMasks, 0, blockCount, ALL_LANES);
             return;
@@ -63,17 +60,6 @@ final class CoarseScan {
         prefetcher.loadLines();
         for (int i = 0; i < blockCount; i++) {
             laneMasks[i] = vectors.matchSignatures(range.namespace(), range.startSlot() + i * LANE_COUNT, tagSignature);
-        }
-    }
-
-    /** Loads each run of adjacent blocks in one loop. */
-    private void loadBlocks(int blockCount, int blockBytes) {
-        int first = 0;
-        for (int i = 1; i <= blockCount; i++) {
-            if (i == blockCount || blocks[i] != blocks[i - 1] + blockBytes) {
-                prefetcher.loadRange(blocks[first], (i - first) * blockBytes);
-                first = i;
-            }
         }
     }
 

@@ -31,7 +31,7 @@ public final class SearchScan implements Scan {
     /** The coarse codes of this many components take about 0.1 ms to read, which a write to the shard may have to wait. */
     private static final int MAX_COMPONENTS_PER_STEP = 2 << 20;
 
-    private static final int RESCORE_BATCH_SIZE = 24;
+    private static final int RESCORE_BATCH_SIZE = QueryVector.MAX_BATCH_SIZE;
 
     /** Scoring a candidate of the postings exactly takes about as long as the first pass over this many slots. */
     private static final int SLOTS_PER_CANDIDATE = 32;
@@ -44,6 +44,8 @@ public final class SearchScan implements Scan {
     private final LongArrayList candidates = new LongArrayList();
     private final LongArrayList matches = new LongArrayList();
     private final LongArrayList deferredRecords = new LongArrayList();
+    private final long[] vectorAddresses = new long[RESCORE_BATCH_SIZE];
+    private final int[] scores = new int[RESCORE_BATCH_SIZE];
     private final CandidateSelector selector = new CandidateSelector();
     private QueryVector query = new QueryVector(0);
     private @Nullable QueryWeights weights;
@@ -228,8 +230,11 @@ public final class SearchScan implements Scan {
             selectMatches();
             MemoryRecord.prefetchLongVectors(matches, query.getDimension(), prefetcher);
             for (int i = 0; i < matches.size(); i++) {
-                long record = matches.getLong(i);
-                offerRecord(record, query.computeScore(MemoryRecord.getVectorAddress(record)));
+                vectorAddresses[i] = MemoryRecord.getVectorAddress(matches.getLong(i));
+            }
+            query.computeScores(vectorAddresses, matches.size(), scores);
+            for (int i = 0; i < matches.size(); i++) {
+                offerRecord(matches.getLong(i), scores[i]);
             }
         }
     }

@@ -49,7 +49,6 @@ public final class VectorIndex {
     private static final int SIGNATURES_BYTES = LANE_COUNT * Integer.BYTES;
 
     private final Allocator allocator;
-    private final VectorQuantizer quantizer;
     private final int dimension;
     private final int blockBytes;
     private final int fineEntryBytes;
@@ -58,7 +57,6 @@ public final class VectorIndex {
 
     VectorIndex(Allocator allocator, int dimension) {
         this.allocator = allocator;
-        this.quantizer = new VectorQuantizer(dimension);
         this.dimension = dimension;
         this.blockBytes = VectorBlock.getByteCount(dimension);
         this.fineEntryBytes = FineCodes.getByteCount(dimension);
@@ -86,8 +84,9 @@ public final class VectorIndex {
         return blocks.getElementAddress(Namespace.getVectorIndex(namespace), slot / LANE_COUNT);
     }
 
-    public int getBlockBytes() {
-        return blockBytes;
+    /** Writes the addresses of {@code blockCount} blocks, from that of {@code slot} on. */
+    public void findBlocks(long namespace, int slot, int blockCount, long[] addresses) {
+        blocks.findElementAddresses(Namespace.getVectorIndex(namespace), slot / LANE_COUNT, blockCount, addresses);
     }
 
     public long getFineEntry(long namespace, int slot) {
@@ -195,7 +194,8 @@ public final class VectorIndex {
         }
         int slot = allocateSlot(namespace);
         long fineEntry = getFineEntry(namespace, slot);
-        quantizer.encodeVector(vector, getAxis(namespace), getBlock(namespace, slot), slot % LANE_COUNT, fineEntry);
+        VectorQuantizer.getForCurrentThread(dimension)
+                .encodeVector(vector, getAxis(namespace), getBlock(namespace, slot), slot % LANE_COUNT, fineEntry);
         putInt(getSignatureField(namespace, slot), signature);
         FineCodes.putRecord(fineEntry, record);
         MemoryRecord.setVectorSlot(record, slot);

@@ -3,15 +3,17 @@ package io.relaymem.engine.vector;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.vector.SimdKernels.SCORE_LANE_COUNT;
 
-import java.util.Arrays;
-
 /** The query of a search, and its exact score against a stored vector. One thread reuses an instance. */
 public final class QueryVector {
     /** Scores are integers in units of 1e-7, so that vectors with the same direction tie. */
     public static final double SCORE_SCALE = 1e7;
 
+    public static final int MAX_BATCH_SIZE = 24;
+
     private final double[] components;
-    private final double[] laneSums = new double[2 * SCORE_LANE_COUNT];
+    private final double[] laneSums = new double[2 * SCORE_LANE_COUNT * MAX_BATCH_SIZE];
+    private final double[] products = new double[MAX_BATCH_SIZE];
+    private final double[] squaredNorms = new double[MAX_BATCH_SIZE];
     private final QueryWeights weights;
     private float[] original = {};
 
@@ -42,25 +44,32 @@ public final class QueryVector {
     }
 
     /**
-     * Returns the cosine similarity with the float32 vector at {@code address}, times {@link #SCORE_SCALE}. The order of
-     * operations is fixed, so every CPU computes the same score.
+     * Writes the cosine similarity with the float32 vector at each of up to {@link #MAX_BATCH_SIZE} addresses, times {@link
+     * #SCORE_SCALE}. The order of operations is fixed, so every CPU computes the same score. Each score is one long chain of
+     * dependent operations, and a batch overlaps the chains.
      */
-    public int computeScore(long address) {
+    public void computeScores(long[] addresses, int count, int[] scores) {
         double[] sums = laneSums;
         int simdLength = components.length & -SCORE_LANE_COUNT;
-        Arrays.fill(sums, 0);
-        SimdKernels.computeExactSums(components, address, simdLength, sums);
-        double product = 0;
-        double squares = 0;
-        for (int lane = 0; lane < SCORE_LANE_COUNT; lane++) {
-            product += sums[lane];
-            squares += sums[SCORE_LANE_COUNT + lane];
+        SimdKernels.computeExactSums(components, addresses, count, simdLength, sums);
+        for (int vector = 0; vector < count; vector++) {
+            int firstSum = 2 * SCORE_LANE_COUNT * vector;
+            double product = 0;
+            double squares = 0;
+            for (int lane = 0; lane < SCORE_LANE_COUNT; lane++) {
+                product += sums[firstSum + lane];
+                squares += sums[firstSum + SCORE_LANE_COUNT + lane];
+            }
+            for (int i = simdLength; i < components.length; i++) {
+                double component = Float.intBitsToFloat(getInt(addresses[vector] + (long) i * Float.BYTES));
+                product += component * components[i];
+                squares += component * component;
+            }
+            products[vector] = product;
+            squaredNorms[vector] = squares;
         }
-        for (int i = simdLength; i < components.length; i++) {
-            double component = Float.intBitsToFloat(getInt(address + (long) i * Float.BYTES));
-            product += component * components[i];
-            squares += component * component;
+        for (int vector = 0; vector < count; vector++) {
+            scores[vector] = (int) Math.rint(products[vector] / Math.sqrt(squaredNorms[vector]) * SCORE_SCALE);
         }
-        return (int) Math.rint(product / Math.sqrt(squares) * SCORE_SCALE);
     }
 }

@@ -34,8 +34,14 @@ final class SimdKernels {
     /** The number of partial sums of an exact score. It is the same on every CPU, and so is the rounding. */
     static final int SCORE_LANE_COUNT = 8;
 
+    private static final int STREAM_COUNT = 4;
+
     /** A constant has an exact class, and so do the results of its methods. Those of the static factories do not. */
     private static final FloatVector FLOAT_ZERO = FloatVector.zero(FLOATS);
+
+    private static final DoubleVector DOUBLE_ZERO = DoubleVector.zero(DOUBLES);
+    private static final IntVector INT_ZERO = IntVector.zero(INTS);
+    private static final double[] ZEROS = new double[SCORE_LANE_COUNT];
 
     private SimdKernels() {}
 
@@ -52,7 +58,10 @@ final class SimdKernels {
             long endWeights,
             int[] sums) {
         long stride = isInterleaved ? ROW_BYTES : VECTOR_BYTES;
-        for (int i = 0; i < count; i++) {
+        // Adjacent blocks are read as a few sequential streams in turn, which the hardware prefetches during the
+        // arithmetic.
+        int streamLength = isInterleaved ? Math.ceilDiv(count, STREAM_COUNT) : count;
+        for (int done = 0, first = 0, i = 0; done < count; done++) {
             long address = addresses[i] + codeOffset;
             ShortVector sum = ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, weights, LITTLE_ENDIAN);
             for (long row = weights + VECTOR_BYTES; row < endWeights; row += 4 * VECTOR_BYTES) {
@@ -77,6 +86,10 @@ final class SimdKernels {
                 laneSums.intoArray(sums, i * INTS.length());
             } else {
                 sums[i] += laneSums.reduceLanes(ADD);
+            }
+            i += streamLength;
+            if (i >= count) {
+                i = ++first;
             }
         }
     }
@@ -112,22 +125,35 @@ final class SimdKernels {
     }
 
     /**
-     * Adds to the first {@link #SCORE_LANE_COUNT} of {@code sums} the products of {@code query} with the float32 vector at
-     * {@code address}, and to the others that vector's squares. It reads {@code length} components, a multiple of that count.
+     * Writes {@link #SCORE_LANE_COUNT} sums of the products of {@code query} with the float32 vector at each address, each
+     * followed by as many of that vector's squares. It reads {@code length} components, a multiple of that count.
      */
-    static void computeExactSums(double[] query, long address, int length, double[] sums) {
-        for (int lane = 0; lane < SCORE_LANE_COUNT; lane += DOUBLES.length()) {
-            DoubleVector products = DoubleVector.fromArray(DOUBLES, sums, lane);
-            DoubleVector squares = DoubleVector.fromArray(DOUBLES, sums, SCORE_LANE_COUNT + lane);
-            for (int i = lane; i < length; i += SCORE_LANE_COUNT) {
-                Vector<Double> stored = FloatVector.fromMemorySegment(
-                                HALF_FLOATS, ADDRESS_SPACE, address + (long) i * Float.BYTES, LITTLE_ENDIAN)
-                        .convertShape(F2D, DOUBLES, 0);
-                products = DoubleVector.fromArray(DOUBLES, query, i).mul(stored).add(products);
-                squares = ((DoubleVector) stored).mul(stored).add(squares);
+    static void computeExactSums(double[] query, long[] addresses, int count, int length, double[] sums) {
+        for (int vector = 0; vector < count; vector++) {
+            long address = addresses[vector];
+            int firstSum = 2 * SCORE_LANE_COUNT * vector;
+            for (int lane = 0; lane < SCORE_LANE_COUNT; lane += DOUBLES.length()) {
+                DoubleVector products = DoubleVector.fromArray(DOUBLES, ZEROS, 0);
+                DoubleVector squares = DoubleVector.fromArray(DOUBLES, ZEROS, 0);
+                for (int i = lane; i < length; i += SCORE_LANE_COUNT) {
+                    Vector<Double> stored = FloatVector.fromMemorySegment(
+                                    HALF_FLOATS, ADDRESS_SPACE, address + (long) i * Float.BYTES, LITTLE_ENDIAN)
+                            .convertShape(F2D, DOUBLES, 0);
+                    products = DoubleVector.fromArray(DOUBLES, query, i)
+                            .mul(stored)
+                            .add(products);
+                    squares = ((DoubleVector) stored).mul(stored).add(squares);
+                }
+                DOUBLE_ZERO.add(products).intoArray(sums, firstSum + lane);
+                DOUBLE_ZERO.add(squares).intoArray(sums, firstSum + SCORE_LANE_COUNT + lane);
             }
-            DoubleVector.zero(DOUBLES).add(products).intoArray(sums, lane);
-            DoubleVector.zero(DOUBLES).add(squares).intoArray(sums, SCORE_LANE_COUNT + lane);
+        }
+    }
+
+    /** Fills one SIMD vector from {@code address} on with each of {@code values}. */
+    static void computeBroadcasts(int[] values, long address) {
+        for (int i = 0; i < values.length; i++) {
+            INT_ZERO.broadcast(values[i]).intoMemorySegment(ADDRESS_SPACE, address + i * VECTOR_BYTES, LITTLE_ENDIAN);
         }
     }
 }

@@ -40,6 +40,8 @@ public final class VectorQuantizer {
     private static final long WORD_CODE_MASK = 0x000F_000F_000F_000FL;
     private static final long INT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
 
+    private static final ThreadLocal<VectorQuantizer> CURRENT = ThreadLocal.withInitial(() -> new VectorQuantizer(0));
+
     private final float[] vector;
     private final int[] values;
     private final Projection projection;
@@ -50,6 +52,16 @@ public final class VectorQuantizer {
         vector = new float[dimension];
         values = new int[VectorBlock.getGroupCount(dimension) * GROUP_SIZE];
         projection = new Projection(dimension);
+    }
+
+    /** An instance for each partition would have its arrays in another core's cache, or in none. */
+    public static VectorQuantizer getForCurrentThread(int dimension) {
+        VectorQuantizer quantizer = CURRENT.get();
+        if (quantizer.vector.length != dimension) {
+            quantizer = new VectorQuantizer(dimension);
+            CURRENT.set(quantizer);
+        }
+        return quantizer;
     }
 
     /** Quantizes the float32 vector at {@code vectorAddress}, relative to the one at {@code axisAddress}. */
@@ -117,11 +129,12 @@ public final class VectorQuantizer {
     }
 
     private static float findMaxMagnitude(float[] residual) {
-        float maxMagnitude = MIN_MAGNITUDE;
+        // The bits of magnitudes have their order, and a maximum of floats takes six instructions because of NaN.
+        int maxBits = Float.floatToRawIntBits(MIN_MAGNITUDE);
         for (float component : residual) {
-            maxMagnitude = Math.max(maxMagnitude, Math.abs(component));
+            maxBits = Math.max(maxBits, Float.floatToRawIntBits(component) & Integer.MAX_VALUE);
         }
-        return maxMagnitude;
+        return Float.intBitsToFloat(maxBits);
     }
 
     /** Returns a bfloat16 value that is greater than the positive {@code value}. */

@@ -135,7 +135,9 @@ final class ErrorBoundTest {
         }
         weights.computeUpperBounds(new long[] {block}, 1, sums, bounds);
         weights.computeFineSums(new long[] {entry}, 1, sums);
-        double score = query.computeScore(vectorAddress) / QueryVector.SCORE_SCALE;
+        int[] scores = new int[1];
+        query.computeScores(new long[] {vectorAddress}, 1, scores);
+        double score = scores[0] / QueryVector.SCORE_SCALE;
         Slack slack = new Slack(
                 bounds[lane] - score,
                 FineCodes.refineBound(entry, column, weights, sums[0], bounds[lane]) - score,
