@@ -103,7 +103,7 @@ public final class PagedArray {
                 ? NULL
                 : allocator.allocate((capacity - firstIndex) * elementBytes + paddingBytes);
         if (page != NULL) {
-            long copiedCount = Math.min(capacity, getInt(array + CAPACITY)) - firstIndex;
+            long copiedCount = (long) Math.min(capacity, getInt(array + CAPACITY)) - firstIndex;
             copyBytes(getFirstElement(page), getFirstElement(resized), copiedCount * elementBytes);
             allocator.free(page);
         }

@@ -32,13 +32,14 @@ import org.jspecify.annotations.Nullable;
  * store, never changes; a write replaces the whole record.
  *
  * <pre>
- * namespace (6) | reference count (2) | vector slot (4) | checksum (4) | reply checksum (4) | image
+ * namespace (6) | reference count (2) | vector slot (4) | reply checksum (4) | image | checksum (4)
  * image: flags (1) | version (6) | created (6) | updated (6) | body | expiry time (8, if it expires) | history
  * </pre>
  *
  * <p>The six high bits of the flags extend the version to 54 bits. Only a rewritten memory has a {@link VersionHistory}.
  * The checksum is the CRC-32C of the image when the record entered its namespace. The reply checksum omits the vector and
- * the history, so that most recalls need not load them. No file holds either.
+ * the history, so that most recalls need not load them. No file holds either. A record without a vector has its
+ * checksum in place of the vector slot.
  */
 public final class MemoryRecord {
     /** The expiry time of a memory that does not expire. */
@@ -47,9 +48,8 @@ public final class MemoryRecord {
     private static final int NAMESPACE = 0;
     private static final int REFERENCE_COUNT = 6;
     private static final int VECTOR_SLOT = 8;
-    private static final int CHECKSUM = 12;
-    private static final int REPLY_CHECKSUM = 16;
-    private static final int IMAGE = 20;
+    private static final int REPLY_CHECKSUM = 12;
+    private static final int IMAGE = 16;
     private static final int FLAGS = IMAGE;
     private static final int VERSION = FLAGS + 1;
     private static final int CREATED_AT = VERSION + 6;
@@ -86,7 +86,7 @@ public final class MemoryRecord {
         byte[] history =
                 predecessor == NULL ? VersionHistory.EMPTY : VersionHistory.encodeSuccessor(predecessor, version);
         int historyOffset = BODY + body.capacity() + (expires ? Long.BYTES : 0);
-        long record = allocator.allocate(historyOffset + history.length);
+        long record = allocator.allocate(historyOffset + history.length + getTrailerLength(body));
         putShort(record + REFERENCE_COUNT, 1);
         int flags = (expires ? HAS_EXPIRY : 0) | (predecessor == NULL ? 0 : HAS_HISTORY);
         putByte(record + FLAGS, flags | ((int) (version >>> LOW_VERSION_BITS) << FLAG_BITS));
@@ -111,7 +111,8 @@ public final class MemoryRecord {
         if (!isWellFormedImage(bytes, start, length, dimension)) {
             throw new IllegalArgumentException("malformed memory of " + length + " bytes for dimension " + dimension);
         }
-        long record = allocator.allocate(IMAGE + length);
+        UnsafeBuffer header = new UnsafeBuffer(bytes, start + BODY - IMAGE, MemoryBody.HEADER_BYTES);
+        long record = allocator.allocate(IMAGE + length + getTrailerLength(header));
         putShort(record + REFERENCE_COUNT, 1);
         copyFromArray(bytes, start, record + IMAGE, length);
         return record;
@@ -217,7 +218,9 @@ public final class MemoryRecord {
 
     /** Throws {@link DamagedStateException} if the image does not match the checksum. */
     public static void verifyChecksum(long record, NativeChecksum checksum) {
-        if (checksum.computeChecksum(getImageAddress(record), getImageLength(record)) != getInt(record + CHECKSUM)) {
+        long image = getImageAddress(record);
+        long imageEnd = getImageEnd(record);
+        if (checksum.computeChecksum(image, (int) (imageEnd - image)) != getInt(getChecksumAddress(record, imageEnd))) {
             throw createDamageError(record);
         }
     }
@@ -242,7 +245,8 @@ public final class MemoryRecord {
         NativeChecksum checksum = NativeChecksum.getForCurrentThread();
         putInt(record + REPLY_CHECKSUM, computeReplyChecksum(record, checksum));
         long vector = getVectorAddress(record);
-        putInt(record + CHECKSUM, checksum.extendChecksum(vector, (int) (getImageEnd(record) - vector)));
+        long imageEnd = getImageEnd(record);
+        putInt(getChecksumAddress(record, imageEnd), checksum.extendChecksum(vector, (int) (imageEnd - vector)));
         return hashImage(record);
     }
 
@@ -287,7 +291,7 @@ public final class MemoryRecord {
     }
 
     static void prefetchCreation(Allocator allocator, int bodyLength, Prefetcher prefetcher) {
-        allocator.prefetchAllocation(BODY + bodyLength, prefetcher);
+        allocator.prefetchAllocation(BODY + bodyLength + Integer.BYTES, prefetcher);
     }
 
     /** Loads the vectors, if they are too long for {@link #prefetchRecords}, which precedes this. */
@@ -320,7 +324,7 @@ public final class MemoryRecord {
 
     /** Returns the record's rank in an {@link ExpiryTree}. */
     static int getRank(long record) {
-        return getInt(record + CHECKSUM);
+        return getInt(record + REPLY_CHECKSUM);
     }
 
     static int getVectorSlot(long record) {
@@ -363,6 +367,14 @@ public final class MemoryRecord {
                         ? historyStart == end
                         : VersionHistory.isWellFormed(bytes, historyStart, end))
                 && MemoryBody.isWellFormed(new UnsafeBuffer(bytes, bodyStart, bodyLength), dimension);
+    }
+
+    private static int getTrailerLength(UnsafeBuffer body) {
+        return MemoryBody.hasVector(body) ? Integer.BYTES : 0;
+    }
+
+    private static long getChecksumAddress(long record, long imageEnd) {
+        return hasVector(record) ? imageEnd : record + VECTOR_SLOT;
     }
 
     private static int computeReplyChecksum(long record, NativeChecksum checksum) {
