@@ -1,12 +1,7 @@
 package io.relaymem.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Futures;
 import io.relaymem.api.HashSlots;
@@ -23,15 +18,15 @@ import io.relaymem.client.core.ClientCore;
 import io.relaymem.client.core.ClusterLayout;
 import io.relaymem.client.core.Discovery;
 import io.relaymem.client.core.KnownClusters;
+import io.relaymem.client.core.LayoutRefresher;
 import io.relaymem.client.core.RespProtocol;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -41,43 +36,36 @@ import org.jspecify.annotations.Nullable;
  * A thread-safe client for a cluster or a fleet. A request fails with {@link RequestException}; after a write fails,
  * it has not been applied unless the code is {@code OUTCOME_UNKNOWN}.
  *
- * <p>Futures complete on the client's I/O thread, so a dependent stage that blocks needs its own executor. Requests
+ * <p>Futures complete on one of the client's I/O threads, so a dependent stage that blocks needs its own executor. Requests
  * that are pending at the same time may take effect in any order.
  */
 public final class RelaymemClient implements AutoCloseable {
-    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("relaymem-client", true), NioIoHandler.newFactory());
-    private final EventLoop loop = group.next();
-    private final ClientCore core;
+    private final IoThreads threads;
     private final SubmissionQueue submissions;
-    private final List<ClusterLayout> clusters;
     private final LayoutRefresher refresher;
+    private final FleetReader fleetReader;
     private final ClientOptions options;
-    private final KnownClusters knownClusters;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private RelaymemClient(
-            List<InetSocketAddress> seeds,
-            List<ClusterLayout> clusters,
-            ClientOptions options,
-            KnownClusters knownClusters) {
-        this.knownClusters = knownClusters;
-        this.clusters = clusters;
+    private RelaymemClient(LayoutRefresher refresher, ClientOptions options, LongSupplier clock) {
+        this.refresher = refresher;
         this.options = options;
-        core = new ClientCore(loop, NioSocketChannel::new, new RespProtocol(options), clusters, options);
-        submissions = new SubmissionQueue(loop, core);
-        refresher = new LayoutRefresher(seeds, clusters, options, knownClusters, this::updateNodes);
-        core.setKnownClusters(knownClusters);
-        core.setDisconnectListener(refresher::requestRefresh);
-        refresher.startThread();
-    }
-
-    private void updateNodes(List<ClusterLayout> currentClusters) {
-        try {
-            loop.execute(() -> core.updateNodes(currentClusters));
-        } catch (RejectedExecutionException _) {
-            // The client was closed during the discovery.
-        }
+        threads = new IoThreads(
+                loop -> {
+                    ClientCore core = new ClientCore(
+                            loop,
+                            NioSocketChannel::new,
+                            new RespProtocol(options),
+                            refresher.getClusters(),
+                            options,
+                            clock);
+                    core.followLayout(refresher);
+                    return core;
+                },
+                IoThreadLoad::createForThisMachine);
+        submissions = new SubmissionQueue(threads);
+        fleetReader = new FleetReader(
+                refresher, options.timeout(), (request, slot) -> submitRequest(request, slot, ClusterAnswer.class));
     }
 
     /** Discovers all nodes from the first of {@code addresses} ({@code host:port} of a RESP port) that answers. */
@@ -92,11 +80,17 @@ public final class RelaymemClient implements AutoCloseable {
     /** Uses only the clusters whose id {@code acceptsClusterId} accepts. It may be called on the client's I/O thread. */
     public static RelaymemClient connect(
             ClientOptions options, Predicate<String> acceptsClusterId, String... addresses) {
+        return connect(options, acceptsClusterId, System::nanoTime, addresses);
+    }
+
+    static RelaymemClient connect(
+            ClientOptions options, Predicate<String> acceptsClusterId, LongSupplier clock, String... addresses) {
         List<InetSocketAddress> seeds =
                 Stream.of(addresses).map(Addresses::parseAddress).toList();
         KnownClusters knownClusters = new KnownClusters(acceptsClusterId);
+        List<ClusterLayout> clusters = Discovery.discoverClusters(seeds, options, knownClusters);
         return new RelaymemClient(
-                seeds, Discovery.discoverClusters(seeds, options, knownClusters), options, knownClusters);
+                LayoutRefresher.startRefresher(seeds, clusters, options, knownClusters), options, clock);
     }
 
     /** Asks a node for the length that vectors must have. */
@@ -106,20 +100,20 @@ public final class RelaymemClient implements AutoCloseable {
 
     /** Returns the status of any one node. */
     public JsonNode fetchStatus() {
-        return Discovery.fetchStatus(refresher.listAddresses(), options, knownClusters);
+        return Discovery.fetchStatus(refresher.listAddresses(), options, refresher.getKnownClusters());
     }
 
     /** Returns the operations on usage and quotas. */
     public UsageClient getUsageClient() {
         return new UsageClient(
-                () -> Discovery.discoverClusters(refresher.listAddresses(), options, knownClusters),
+                () -> Discovery.discoverClusters(refresher.listAddresses(), options, refresher.getKnownClusters()),
                 options,
-                knownClusters);
+                refresher.getKnownClusters());
     }
 
     /** Returns the id of the cluster that owns {@code slot}. */
     public String fetchClusterId(int slot) {
-        return Discovery.fetchStatus(findOwner(slot).nodes(), options, knownClusters)
+        return Discovery.fetchStatus(findOwner(slot).nodes(), options, refresher.getKnownClusters())
                 .path("cluster_id")
                 .asText();
     }
@@ -133,11 +127,7 @@ public final class RelaymemClient implements AutoCloseable {
     }
 
     private ClusterLayout findOwner(int slot) {
-        return clusters.stream()
-                .filter(cluster ->
-                        cluster.slots().stream().anyMatch(range -> range.first() <= slot && slot <= range.last()))
-                .findAny()
-                .orElse(clusters.getFirst());
+        return ClusterLayout.findOwner(refresher.getClusters(), slot);
     }
 
     /** Applies {@code changes} atomically, exactly once, under a new UUIDv7 request id. */
@@ -196,15 +186,10 @@ public final class RelaymemClient implements AutoCloseable {
 
     public CompletableFuture<List<NamespacedMemory>> recallPrefixAsync(String prefix, Query query) {
         RecallRequest.AcrossNamespaces request = query.toPrefixRequest(Utf8.encodeText("prefix", prefix));
-        List<CompletableFuture<PrefixRecall>> answers = request.hasSlot()
-                ? List.of(submitRequest(request, PrefixRecall.class))
-                : clusters.stream()
-                        .map(cluster -> submitRequest(
-                                request, cluster.slots().getFirst().first(), PrefixRecall.class))
-                        .toList();
-        return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> PrefixRecall.mergeAnswers(
-                        answers.stream().map(CompletableFuture::join).toList(), request));
+        CompletableFuture<List<PrefixRecall>> answers = request.hasSlot()
+                ? submitRequest(request, PrefixRecall.class).thenApply(List::of)
+                : fleetReader.askAllClusters(request, PrefixRecall.class);
+        return answers.thenApply(results -> PrefixRecall.mergeAnswers(results, request));
     }
 
     /** Counts the memories on all pages of the list {@code query}. */
@@ -226,12 +211,9 @@ public final class RelaymemClient implements AutoCloseable {
     }
 
     public CompletableFuture<NamespacePage> listNamespacesAsync(String prefix, int limit, @Nullable String cursor) {
-        List<CompletableFuture<NamespacePage>> pages = clusters.stream()
-                .map(cluster -> listClusterNamespaces(cluster, prefix, limit, cursor))
-                .toList();
-        return CompletableFuture.allOf(pages.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> NamespacePage.mergePages(
-                        pages.stream().map(CompletableFuture::join).toList(), limit));
+        return fleetReader
+                .askAllClusters(createListing(prefix, limit, cursor), NamespacePage.class)
+                .thenApply(pages -> NamespacePage.mergePages(pages, limit));
     }
 
     /**
@@ -239,32 +221,20 @@ public final class RelaymemClient implements AutoCloseable {
      * is cheaper than {@link #listNamespaces}, which asks every cluster for every page.
      */
     public void forEachNamespace(String prefix, Consumer<String> action) {
-        for (ClusterLayout cluster : clusters) {
-            String nextCursor = null;
-            do {
-                String cursor = nextCursor;
-                NamespacePage page =
-                        waitForResult(() -> listClusterNamespaces(cluster, prefix, Limits.MAX_RESULT_COUNT, cursor));
-                page.names().forEach(action);
-                nextCursor = page.cursor();
-            } while (nextCursor != null);
-        }
+        requireOtherThread();
+        fleetReader.forEachNamespace(cursor -> createListing(prefix, Limits.MAX_RESULT_COUNT, cursor), action);
     }
 
-    private CompletableFuture<NamespacePage> listClusterNamespaces(
-            ClusterLayout cluster, String prefix, int limit, @Nullable String cursor) {
-        Request request = new RecallRequest.ListNamespaces(
+    private static Request createListing(String prefix, int limit, @Nullable String cursor) {
+        return new RecallRequest.ListNamespaces(
                 Utf8.encodeText("prefix", prefix),
                 limit,
                 cursor == null ? null : Utf8.encodeText("cursor", cursor),
                 RecallRequest.LINEARIZABLE);
-        return submitRequest(request, cluster.slots().getFirst().first(), NamespacePage.class);
     }
 
     private <T> CompletableFuture<T> submitRequest(Request request, Class<T> resultType) {
-        // One cluster owns every slot, so its requests need no checksum.
-        return submitRequest(
-                request, clusters.size() == 1 ? 0 : HashSlots.computeSlot(request.namespace()), resultType);
+        return submitRequest(request, ClientCore.SLOT_OF_NAMESPACE, resultType);
     }
 
     private <T> CompletableFuture<T> submitRequest(Request request, int slot, Class<T> resultType) {
@@ -274,21 +244,24 @@ public final class RelaymemClient implements AutoCloseable {
     }
 
     private <T> T waitForResult(Supplier<CompletableFuture<T>> request) {
-        if (loop.inEventLoop()) {
-            throw new IllegalStateException(
-                    "a blocking call on the client's I/O thread would deadlock; use the Async method");
-        }
+        requireOtherThread();
         return Futures.waitForResult(request.get());
     }
 
-    /** Fails the pending requests and stops the I/O thread. */
+    private void requireOtherThread() {
+        if (threads.isCurrentThread()) {
+            throw new IllegalStateException(
+                    "a blocking call on the client's I/O thread would deadlock; use the Async method");
+        }
+    }
+
+    /** Fails the pending requests and stops the I/O threads. */
     @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {
-            refresher.stopThread();
             submissions.close();
-            loop.execute(core::close);
-            var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+            refresher.close();
+            threads.close();
         }
     }
 }

@@ -9,6 +9,7 @@ import io.relaymem.api.WriteResult;
 import io.relaymem.client.core.Callback;
 import io.relaymem.client.core.ClientCore;
 import io.relaymem.client.core.RecallReply;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** One request for the cluster that owns {@code slot}. Its outcome completes {@code future}. */
@@ -33,7 +34,13 @@ record Submission<T>(Request request, int slot, CompletableFuture<T> future, Cla
     @Override
     public void onRecalled(RecallReply reply) {
         try {
-            future.complete(resultType.cast(copyResult(reply)));
+            future.complete(resultType.cast(
+                    request.hasSlot()
+                            ? copyResult(reply)
+                            : new ClusterAnswer(
+                                    copyResult(reply),
+                                    reply.getServedSlots(),
+                                    Objects.requireNonNull(reply.getSource()))));
         } catch (RuntimeException | Error e) {
             // The call has finished, so no timeout would complete the future.
             future.completeExceptionally(e);

@@ -1,6 +1,5 @@
 package io.relaymem.client;
 
-import io.netty.channel.EventLoop;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.client.core.ClientCore;
@@ -11,8 +10,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Passes requests from any thread to the I/O thread, in batches. At a high rate, that thread works at fixed intervals and
- * sleeps in between, instead of being woken by each request and each packet. See journal/client-cpu.md.
+ * Passes requests from any thread to the I/O threads, in batches. At a high rate, those take turns at fixed intervals, so
+ * the batches do not shrink with their number, and the thread whose turn is next sleeps instead of being woken by each
+ * request and each packet. See journal/client-batches.md.
  */
 final class SubmissionQueue {
     private static final long BATCH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
@@ -20,8 +20,7 @@ final class SubmissionQueue {
     /** The kernel prolongs each wait by this time. */
     private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
-    private final EventLoop loop;
-    private final ClientCore core;
+    private final IoThreads threads;
     private final Runnable drainTask = this::drainSubmissions;
 
     /** Guarded by this object, as are the two flags. */
@@ -30,14 +29,13 @@ final class SubmissionQueue {
     private boolean drainPending;
     private boolean closed;
 
-    /** Is exchanged with {@link #waiting}, so that an exhausted heap cannot stop a drain. */
+    /** Is exchanged with {@link #waiting}, so that an exhausted heap cannot stop a drain. Only one drain runs at a time. */
     private ArrayDeque<Submission<?>> batch = new ArrayDeque<>();
 
     private long lastDrainNanos = System.nanoTime();
 
-    SubmissionQueue(EventLoop loop, ClientCore core) {
-        this.loop = loop;
-        this.core = core;
+    SubmissionQueue(IoThreads threads) {
+        this.threads = threads;
     }
 
     void addSubmission(Submission<?> submission) {
@@ -53,7 +51,7 @@ final class SubmissionQueue {
             failSubmissions(new RejectedExecutionException());
         } else if (needsDrain) {
             try {
-                loop.execute(drainTask);
+                threads.getNextThread().loop().execute(drainTask);
             } catch (RuntimeException | Error e) {
                 failSubmissions(e);
             }
@@ -61,6 +59,8 @@ final class SubmissionQueue {
     }
 
     private void drainSubmissions() {
+        ClientCore core = threads.getNextThread().core();
+        core.shareLimits(threads.getActiveCount());
         boolean isPaced = core.expectsMoreRequests(getWaitingCount());
         if (isPaced) {
             // The selector's timeouts are whole milliseconds.
@@ -76,12 +76,14 @@ final class SubmissionQueue {
             waiting = empty;
         }
         lastDrainNanos = System.nanoTime();
+        int batchSize = batch.size();
         for (Submission<?> submission = batch.poll(); submission != null; submission = batch.poll()) {
             submission.submitTo(core);
         }
         try {
+            threads.passTurn(batchSize, lastDrainNanos);
             // The loop reads replies before a timer task, but not before a plain one, which a busy caller always has.
-            var _ = loop.schedule(drainTask, 0, TimeUnit.NANOSECONDS);
+            var _ = threads.getNextThread().loop().schedule(drainTask, 0, TimeUnit.NANOSECONDS);
         } catch (RuntimeException | Error e) {
             failSubmissions(e);
         }

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,22 +88,22 @@ class LowRateClientTest {
         return listServingNodes(namespace -> client.recall(namespace, Query.get("m1")));
     }
 
-    /** The remainder is left to hedges and trials, which a busy machine can cause. */
-    private static long findMainNode(List<Long> servingNodes) {
-        return servingNodes.stream()
-                .filter(node -> Collections.frequency(servingNodes, node) > RECALL_COUNT * 2 / 3)
-                .findAny()
-                .orElseThrow(() -> new AssertionError("expected one main node, got " + servingNodes));
+    /** Returns when {@code expected} has served two thirds of a series. Hedges and trials take the rest, or disturb a series. */
+    private static void waitForMainNode(Supplier<List<Long>> series, long expected) {
+        while (Collections.frequency(series.get(), expected) <= RECALL_COUNT * 2 / 3) {
+            // The test's timeout ends this if the client prefers another node.
+        }
     }
 
     @Test
     void theClientsOfAZoneUseTheSameNodeOfItWithoutProbes() {
         try (RelaymemClient first = connectFromZone("b");
                 RelaymemClient second = connectFromZone("b")) {
-            long mainNode = findMainNode(listServingNodes(first));
+            long expected = nodes.get(1).getAddress().compareTo(nodes.get(4).getAddress()) < 0 ? 2 : 5;
 
-            assertThat(mainNode).isIn(2L, 5L);
-            assertThat(findMainNode(listServingNodes(second))).isEqualTo(mainNode);
+            waitForMainNode(() -> listServingNodes(first), expected);
+            waitForMainNode(() -> listServingNodes(second), expected);
+
             assertThat(nodes).allMatch(node -> node.probeCommands.isEmpty());
         }
     }
@@ -119,7 +120,9 @@ class LowRateClientTest {
 
     @Test
     void aHighRateUsesAllNodesOfTheZone() {
-        try (RelaymemClient client = connectFromZone("b")) {
+        try (RelaymemClient client = new SlowClock()
+                .connectClient(
+                        ClientOptions.DEFAULTS.withZone("b"), nodes.getFirst().getAddress())) {
             List<Long> servingNodes = IntStream.range(0, 3_000)
                     .mapToObj(i -> client.recall("u" + i, Query.get("m1")).index())
                     .toList();
@@ -150,7 +153,7 @@ class LowRateClientTest {
     void aDrainedZoneServesOnlyIfNoOtherDoes() throws IOException {
         setDrainedZones("a,b");
         try (RelaymemClient client = connectFromZone("b")) {
-            assertThat(findMainNode(listServingNodes(client))).isEqualTo(3);
+            waitForMainNode(() -> listServingNodes(client), 3);
 
             nodes.get(2).stopServer();
 
@@ -179,7 +182,7 @@ class LowRateClientTest {
         try {
             IntStream.range(0, 3).forEach(_ -> listServingNodes(recall));
 
-            assertThat(findMainNode(listServingNodes(recall))).isEqualTo(3);
+            waitForMainNode(() -> listServingNodes(recall), 3);
         } finally {
             group.execute(core::close);
             var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);

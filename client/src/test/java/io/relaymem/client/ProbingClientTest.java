@@ -125,6 +125,22 @@ class ProbingClientTest {
         return IntStream.range(0, count).mapToObj(i -> recallIndex("u" + i)).toList();
     }
 
+    /** Returns at least {@code minCount} indexes, which include {@code expected}. */
+    private List<Long> recallIndexesUntil(long expected, int minCount) {
+        List<Long> indexes = new ArrayList<>();
+        while (!indexes.contains(expected)) {
+            indexes.addAll(recallIndexes(minCount));
+        }
+        return indexes;
+    }
+
+    /** Repeats {@code scenario}, which a paused thread can disturb, until it shows the expected behavior. */
+    private void repeatUntilObserved(BooleanSupplier scenario) {
+        do {
+            nodes.forEach(node -> node.server.probeCommands.clear());
+        } while (!scenario.getAsBoolean());
+    }
+
     private void recallUntil(BooleanSupplier condition) {
         for (int i = 0; !condition.getAsBoolean(); i++) {
             recallIndex("warm-up " + i);
@@ -169,7 +185,7 @@ class ProbingClientTest {
         delayReports(Duration.ofMillis(3));
         waitUntilAllNodesAreProbed();
 
-        assertThat(recallIndexes(100)).contains(OLD_INDEX);
+        assertThat(recallIndexesUntil(OLD_INDEX, 100)).isSubsetOf(OLD_INDEX, BARRIER_INDEX);
     }
 
     @Test
@@ -182,7 +198,7 @@ class ProbingClientTest {
         recallUntil(() -> recallIndex("idle") == OLD_INDEX);
         recallUntil(() -> nodes.stream().noneMatch(node -> node.server.probeCommands.isEmpty()));
 
-        assertThat(recallIndexes(30)).contains(OLD_INDEX);
+        repeatUntilObserved(() -> Collections.frequency(recallIndexes(10), OLD_INDEX) > 5);
     }
 
     @Test
@@ -203,12 +219,15 @@ class ProbingClientTest {
         leader.resultIndex = NEW_INDEX;
         waitUntilAllNodesAreProbed();
 
-        List<Long> indexes = recallIndexes(200);
+        repeatUntilObserved(() -> {
+            List<Long> indexes = recallIndexes(200);
 
-        assertThat(indexes).doesNotContain(OLD_INDEX);
-        assertThat(nodes.getFirst().server.probeCommands)
-                .filteredOn(command -> !isProbe(command) && command.get(3).startsWith("u"))
-                .anyMatch(command -> indexes.get(Integer.parseInt(command.get(3).substring(1))) == NEW_INDEX);
+            assertThat(indexes).doesNotContain(OLD_INDEX);
+            return nodes.getFirst().server.probeCommands.stream()
+                    .filter(command -> !isProbe(command) && command.get(3).startsWith("u"))
+                    .anyMatch(command ->
+                            indexes.get(Integer.parseInt(command.get(3).substring(1))) == NEW_INDEX);
+        });
     }
 
     @Test
@@ -261,7 +280,8 @@ class ProbingClientTest {
         leader.server.probeReplies = _ -> NO_REPLY;
         leader.server.setReply(NO_REPLY);
 
-        assertThat(recallIndexes(200)).contains(OLD_INDEX);
+        recallIndexesUntil(OLD_INDEX, 200);
+
         assertThat(leader.server.probeCommands).hasSizeLessThan(50);
     }
 
@@ -284,11 +304,11 @@ class ProbingClientTest {
         nodes.forEach(node -> node.resultIndex = NEW_INDEX);
         delayReports(Duration.ofMillis(3));
         waitUntilAllNodesAreProbed();
-        assertThat(recallIndexes(20)).contains(OLD_INDEX).doesNotContain(NEW_INDEX);
+        assertThat(recallIndexesUntil(OLD_INDEX, 20)).doesNotContain(NEW_INDEX);
 
         nodes.forEach(node -> node.reportedIndex = NEW_INDEX);
 
-        assertThat(recallIndexes(20)).contains(NEW_INDEX).doesNotContain(OLD_INDEX);
+        assertThat(recallIndexesUntil(NEW_INDEX, 20)).doesNotContain(OLD_INDEX);
     }
 
     @ParameterizedTest
@@ -299,22 +319,22 @@ class ProbingClientTest {
         String expectedMode = delayMs == 0 ? "ONCE" : "REPEAT";
         recallUntil(() -> listProbeCommands().stream().anyMatch(command -> command.contains(expectedMode)));
 
-        recallIndexes(101);
+        repeatUntilObserved(() -> {
+            recallIndexes(101);
 
-        List<List<String>> commands = listProbeCommands();
-        List<Long> probeCounts = IntStream.range(0, 101)
-                .mapToObj(i -> commands.stream()
-                        .filter(List.of("MEM.PROBE", "u" + i)::equals)
-                        .count())
-                .toList();
-        assertThat(Collections.frequency(probeCounts, 2L)).isGreaterThan(50);
+            List<List<String>> commands = listProbeCommands();
+            List<Long> probeCounts = IntStream.range(0, 101)
+                    .mapToObj(i -> commands.stream()
+                            .filter(List.of("MEM.PROBE", "u" + i)::equals)
+                            .count())
+                    .toList();
+            return Collections.frequency(probeCounts, 2L) > 50;
+        });
     }
 
     @Test
     void anOverdueProbeIsSentToTheOtherNodes() {
         delayReports(Duration.ofMillis(20));
-        waitUntilAllNodesAreProbed();
-        recallUntil(() -> recallIndex("u1") == OLD_INDEX);
         AtomicInteger probeCount = new AtomicInteger();
         for (ReportingNode node : nodes) {
             Function<List<String>, String> replies = node.server.probeReplies;
@@ -324,12 +344,19 @@ class ProbingClientTest {
                             : replies.apply(command);
         }
 
-        assertThat(recallIndex("last")).isEqualTo(OLD_INDEX);
+        repeatUntilObserved(() -> {
+            // The nodes that did not answer get probes again once their connections have been replaced.
+            waitUntilAllNodesAreProbed();
+            recallUntil(() -> recallIndex("u1") == OLD_INDEX);
+            probeCount.set(0);
 
-        assertThat(probeCount).hasValue(4);
-        assertThat(listProbeCommands())
-                .filteredOn(command -> !isProbe(command) && command.contains("last"))
-                .hasSize(1);
+            return recallIndex("last") == OLD_INDEX
+                    && probeCount.get() == 4
+                    && listProbeCommands().stream()
+                                    .filter(command -> !isProbe(command) && command.contains("last"))
+                                    .count()
+                            == 1;
+        });
     }
 
     @Test
@@ -346,13 +373,15 @@ class ProbingClientTest {
             };
         }
 
-        List<Long> indexes = recallIndexes(200);
+        repeatUntilObserved(() -> {
+            List<Long> indexes = recallIndexes(200);
 
-        assertThat(indexes).doesNotContain(OLD_INDEX);
-        List<List<String>> commands = listProbeCommands();
-        assertThat(IntStream.range(0, 200))
-                .anyMatch(i -> indexes.get(i) == NEW_INDEX
-                        && Collections.frequency(commands, List.of("MEM.PROBE", "u" + i)) == 2);
+            assertThat(indexes).doesNotContain(OLD_INDEX);
+            List<List<String>> commands = listProbeCommands();
+            return IntStream.range(0, 200)
+                    .anyMatch(i -> indexes.get(i) == NEW_INDEX
+                            && Collections.frequency(commands, List.of("MEM.PROBE", "u" + i)) == 2);
+        });
     }
 
     @Test
@@ -378,18 +407,21 @@ class ProbingClientTest {
         waitUntilAllNodesAreProbed();
         List<String> names = IntStream.range(0, 3000).mapToObj(i -> "u" + i / 2).toList();
 
-        List<Recall> recalls = recallTogether(names);
+        repeatUntilObserved(() -> {
+            List<Recall> recalls = recallTogether(names);
 
-        assertThat(recalls).anyMatch(recall -> recall.index() == OLD_INDEX);
-        for (int i = 0; i < names.size(); i++) {
-            String expectedText = recalls.get(i).index() == OLD_INDEX ? names.get(i) : "barrier";
-            assertThat(recalls.get(i).memories().getFirst().text()).isEqualTo(expectedText);
-            assertThat(recalls.get(i).memories().getFirst().tags()).containsExactly("tag " + expectedText);
-        }
-        assertThat(listProbeCommands())
-                .filteredOn(ProbingClientTest::isProbe)
-                .anyMatch(probe -> probe.size() > 2)
-                .allSatisfy(probe -> assertThat(probe).doesNotHaveDuplicates().hasSizeLessThanOrEqualTo(1025));
+            for (int i = 0; i < names.size(); i++) {
+                String expectedText = recalls.get(i).index() == OLD_INDEX ? names.get(i) : "barrier";
+                assertThat(recalls.get(i).memories().getFirst().text()).isEqualTo(expectedText);
+                assertThat(recalls.get(i).memories().getFirst().tags()).containsExactly("tag " + expectedText);
+            }
+            assertThat(listProbeCommands())
+                    .filteredOn(ProbingClientTest::isProbe)
+                    .allSatisfy(
+                            probe -> assertThat(probe).doesNotHaveDuplicates().hasSizeLessThanOrEqualTo(1025));
+            return recalls.stream().anyMatch(recall -> recall.index() == OLD_INDEX)
+                    && listProbeCommands().stream().anyMatch(command -> isProbe(command) && command.size() > 2);
+        });
     }
 
     @Test

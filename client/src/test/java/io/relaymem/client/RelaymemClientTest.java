@@ -85,6 +85,11 @@ class RelaymemClientTest {
         client = RelaymemClient.connect(options, second.getAddress());
     }
 
+    private void reconnectWithSlowClock() {
+        client.close();
+        client = new SlowClock().connectClient(OPTIONS, second.getAddress());
+    }
+
     private WriteResult writeMemory() {
         return client.write("u1", Change.remember("m1", "tea"));
     }
@@ -230,6 +235,7 @@ class RelaymemClientTest {
 
     @Test
     void followsRedirectAndRemembersTheLeader() {
+        reconnectWithSlowClock();
         first.setReply(formatRedirect(second));
         second.replies = () -> first.dataCommands.isEmpty() ? formatRedirect(first) : WRITTEN;
         assertThat(writeMemory()).isEqualTo(WRITE_RESULT);
@@ -259,6 +265,7 @@ class RelaymemClientTest {
         "true, REQUEST_ID_EXPIRED, OUTCOME_UNKNOWN", "true, VERSION_MISMATCH, VERSION_MISMATCH"
     })
     void finalErrorAccountsForEarlierAttempts(boolean firstAttemptLost, ErrorCode lastError, ErrorCode expected) {
+        reconnectWithSlowClock();
         AtomicInteger attemptCount = new AtomicInteger();
         String firstReply = firstAttemptLost ? DISCONNECT : "-CLUSTERDOWN NO_LEADER election\r\n";
         first.replies = () -> attemptCount.getAndIncrement() == 0 ? firstReply : "-ERR " + lastError + " refused\r\n";

@@ -127,7 +127,7 @@ final class ScriptedNode implements AutoCloseable {
                     cancellations.add(command);
                     yield "-ERR INVALID_ARGUMENT unknown subcommand\r\n";
                 }
-                handshakeCount.incrementAndGet();
+                handshakeCount.addAndGet(command.contains("SETINFO") ? 0 : 1);
                 yield "+OK\r\n";
             }
             case "QUIT" -> {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +30,7 @@ class SlowScanTest {
     private final AtomicInteger scanCount = new AtomicInteger();
     private volatile Supplier<String> scanReplies = () -> NO_REPLY;
     private volatile Duration replyDelay = Duration.ZERO;
+    private final SlowClock clock = new SlowClock();
     private RelaymemClient client;
 
     @BeforeEach
@@ -37,7 +39,7 @@ class SlowScanTest {
         nodes.forEach(node -> node.replies = () -> createReply(node.dataCommands.getLast()));
         nodes.getFirst().nodeTable = "a %s@0 master - 0 0 1 connected 0-16383\nb %s@0 slave a 0 0 1 connected\n"
                 .formatted(nodes.getFirst().getAddress(), nodes.getLast().getAddress());
-        client = RelaymemClient.connect(
+        client = clock.connectClient(
                 ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(60)).withMaxPendingRequests(MAX_PENDING_COUNT),
                 nodes.getFirst().getAddress());
         for (int i = 0; i < 300; i++) {
@@ -58,7 +60,7 @@ class SlowScanTest {
             scanCount.incrementAndGet();
             return scanReplies.get();
         }
-        LockSupport.parkNanos(replyDelay.toNanos());
+        clock.advanceTime(replyDelay);
         return switch (command.getFirst()) {
             case "MEM.COUNT" -> COUNTED;
             case "MEM.FORGET" -> "*3\r\n:2\r\n:7\r\n:1\r\n";
@@ -66,11 +68,24 @@ class SlowScanTest {
         };
     }
 
+    private static void waitUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+        }
+    }
+
+    private boolean hasReceived(String commandName, String namespace) {
+        return nodes.stream()
+                .flatMap(node -> node.dataCommands.stream())
+                .anyMatch(command -> command.subList(0, 2).equals(List.of(commandName, namespace)));
+    }
+
     private void completeSlowScan() {
         scanReplies = () -> DEFERRED + COUNTED;
         CompletableFuture<Count> scan = client.countAsync("large", Query.list());
-        long endNanos = System.nanoTime() + Duration.ofMillis(300).toNanos();
-        while (System.nanoTime() - endNanos < 0) {
+        waitUntil(() -> scanCount.get() > 0);
+        for (int step = 0; step < 30; step++) {
+            clock.advanceTime(Duration.ofMillis(10));
             serveOtherUsers(20);
         }
         scanReplies = () -> COUNTED;
@@ -113,8 +128,11 @@ class SlowScanTest {
         completeSlowScan();
 
         CompletableFuture<Recall> scan = client.recallAsync("large", Query.search(1f));
-        LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
-        serveOtherUsers(100);
+        waitUntil(() -> scanCount.get() > 0);
+        for (int step = 0; step < 5; step++) {
+            clock.advanceTime(Duration.ofMillis(10));
+            serveOtherUsers(20);
+        }
 
         assertThat(scan).isNotDone();
         assertThat(scanCount).hasValue(1);
@@ -124,17 +142,23 @@ class SlowScanTest {
     void aCountIsHedgedOnlyIfItsNodeDoesNotAnswerAGet() {
         // This raises the hedge delay to about 12 ms, which a get rarely exceeds.
         client.close();
-        client = RelaymemClient.connect(nodes.getFirst().getAddress());
+        client = clock.connectClient(ClientOptions.DEFAULTS, nodes.getFirst().getAddress());
         replyDelay = Duration.ofMillis(4);
         serveOtherUsers(50);
         replyDelay = Duration.ZERO;
         scanReplies = () -> DEFERRED + COUNTED;
         for (int i = 0; i < 10; i++) {
-            CompletableFuture<Count> scan = client.countAsync("large " + i, Query.list());
-            while (!scan.isDone()) {
-                LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+            String namespace = "large " + i;
+            CompletableFuture<Count> scan = client.countAsync(namespace, Query.list());
+            waitUntil(() -> hasReceived("MEM.COUNT", namespace));
+            clock.advanceTime(Duration.ofMillis(30));
+            waitUntil(() -> hasReceived("MEM.GET", namespace));
+            // 20 ms on the client's clock, in which it would hedge.
+            LockSupport.parkNanos(Duration.ofMillis(400).toNanos());
+            waitUntil(() -> {
                 nodes.forEach(ScriptedNode::sendDeferredReplies);
-            }
+                return scan.isDone();
+            });
         }
         serveOtherUsers(10);
         // A busy machine can delay some of the gets.

@@ -20,6 +20,7 @@ import io.relaymem.client.core.Callback;
 import io.relaymem.client.core.ClientCore;
 import io.relaymem.client.core.ClusterLayout;
 import io.relaymem.client.core.KnownClusters;
+import io.relaymem.client.core.LayoutRefresher;
 import io.relaymem.client.core.Protocol;
 import io.relaymem.client.core.RecallReply;
 import java.net.SocketAddress;
@@ -30,7 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** Sends the generator's requests through the core of the Java client. */
 final class ClientDriver implements Driver {
     private final ClientCore core;
+    private final ClientOptions options;
     private final @Nullable ClientZone zone;
+    private @Nullable LayoutRefresher refresher;
 
     ClientDriver(
             EventLoop loop,
@@ -39,7 +42,7 @@ final class ClientDriver implements Driver {
             DriverOptions driverOptions,
             @Nullable ClientZone zone,
             Function<ClientOptions, Protocol> protocol) {
-        ClientOptions options = createOptions(clusters, credentials, driverOptions, zone);
+        options = createOptions(clusters, credentials, driverOptions, zone);
         this.zone = zone;
         core = new ClientCore(loop, this::createChannel, protocol.apply(options), clusters, options);
     }
@@ -59,9 +62,10 @@ final class ClientDriver implements Driver {
                 .withCredentials(credentials);
     }
 
-    /** Makes each connection ask for its cluster's description, as that of {@link RelaymemClient} does. */
-    ClientDriver checkIdentities() {
-        core.setKnownClusters(new KnownClusters());
+    /** Checks each node's cluster and repeats the discovery, as {@link RelaymemClient} does. */
+    ClientDriver followLayout(List<ClusterLayout> clusters) {
+        refresher = LayoutRefresher.startRefresher(List.of(), clusters, options, new KnownClusters());
+        core.followLayout(refresher);
         return this;
     }
 
@@ -80,6 +84,9 @@ final class ClientDriver implements Driver {
 
     @Override
     public void close() {
+        if (refresher != null) {
+            refresher.close();
+        }
         core.close();
     }
 

@@ -69,7 +69,7 @@ public class EndpointTarget implements Target {
                         driverOptions,
                         findZone(driverOptions),
                         RespProtocol::new)
-                .checkIdentities();
+                .followLayout(clusters);
     }
 
     @Override
@@ -83,10 +83,9 @@ public class EndpointTarget implements Target {
 
     @Override
     public Driver openApiDriver(EventLoop loop, DriverOptions driverOptions) {
-        return new ApiDriver(
-                loop,
-                connectClient(ClientDriver.createOptions(
-                        clusters, options.credentials(), driverOptions, findZone(driverOptions))));
+        ClientOptions clientOptions =
+                ClientDriver.createOptions(clusters, options.credentials(), driverOptions, findZone(driverOptions));
+        return new ApiDriver(loop, connectClient(clientOptions));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.relaymem.client.core;
 
+import io.relaymem.api.HashSlots;
 import io.relaymem.api.Limits;
 import io.relaymem.api.NamespaceHash;
 import io.relaymem.api.RecallRequest;
@@ -14,13 +15,16 @@ import org.jspecify.annotations.Nullable;
 /** One request, from submission to its outcome, across all attempts. */
 final class Call {
     private static final byte[] LIVENESS_CHECK_ID = {0};
+    private static final ClusterQuota UNROUTED = new ClusterQuota();
 
     final Request request;
 
-    /** A hash slot of the cluster that must answer. */
-    final int routingSlot;
+    /** A hash slot of the cluster that must answer, or {@link ClientCore#SLOT_OF_NAMESPACE} until that is needed. */
+    private int routingSlot;
 
-    final ClusterQuota quota;
+    /** That of the cluster to which the call was routed first. */
+    ClusterQuota quota = UNROUTED;
+
     final Callback callback;
     final long deadlineNanos;
     final boolean write;
@@ -81,16 +85,22 @@ final class Call {
 
     int blockIndex;
 
-    Call(Request request, int routingSlot, ClusterQuota quota, Callback callback, long deadlineNanos, boolean probes) {
+    Call(Request request, int routingSlot, Callback callback, long deadlineNanos, boolean probes) {
         this.request = request;
         this.routingSlot = routingSlot;
-        this.quota = quota;
         this.callback = callback;
         this.deadlineNanos = deadlineNanos;
         write = request instanceof WriteRequest;
         scan = !write && !(request instanceof RecallRequest.Get) && !(request instanceof RecallRequest.ListNamespaces);
         namespaceHash = NamespaceHash.computeHash(request.namespace());
         path = chooseFirstPath(request, probes);
+    }
+
+    int getSlot() {
+        if (routingSlot == ClientCore.SLOT_OF_NAMESPACE) {
+            routingSlot = HashSlots.computeSlot(request.namespace());
+        }
+        return routingSlot;
     }
 
     private static RecallPath chooseFirstPath(Request request, boolean probes) {
@@ -116,7 +126,7 @@ final class Call {
                 ? new RecallRequest.Get(
                         recall.namespace(), LIVENESS_CHECK_ID, recall.minIndex(), /* withVector= */ false)
                 : new RecallRequest.ListNamespaces(recall.namespace(), 1, /* cursor= */ null, recall.minIndex());
-        Call check = new Call(get, routingSlot, quota, callback, deadlineNanos, /* probes= */ false);
+        Call check = new Call(get, routingSlot, callback, deadlineNanos, /* probes= */ false);
         check.finished = true;
         return Optional.of(check);
     }

@@ -4,22 +4,18 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoop;
 import io.relaymem.api.ErrorCode;
-import io.relaymem.api.HashSlots;
 import io.relaymem.api.Request;
 import io.relaymem.client.ClientOptions;
-import io.relaymem.client.core.ClusterLayout.SlotRange;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,31 +26,29 @@ import org.jspecify.annotations.Nullable;
  * one timer, which runs only while requests are pending, serves all deadlines.
  */
 public final class ClientCore {
+    /** The {@code routingSlot} of a request that goes to the owner of its namespace. */
+    public static final int SLOT_OF_NAMESPACE = -1;
+
     private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final EventLoop loop;
     private final Connector connector;
     private final Protocol protocol;
     private final ClientOptions options;
-    private final boolean singleCluster;
+    private final LongSupplier clock;
     private final long timeoutNanos;
     private final String timeoutMessage;
     private final String queueFullMessage;
-    private final ClusterRouter[] routersBySlot = new ClusterRouter[HashSlots.SLOT_COUNT];
-    private final Map<InetSocketAddress, Node> nodesByAddress = new HashMap<>();
-    private final Map<List<SlotRange>, ClusterRouter> routersByRanges = new HashMap<>();
-
-    /** A former leader redirects all its held writes at once, and parsing an address may need DNS. */
-    private final Map<String, CompletableFuture<InetSocketAddress>> redirectAddresses = new HashMap<>();
+    private final RoutingTable routes = new RoutingTable(this);
 
     /** The clusters that have had a request since they were last idle. */
     private final List<ClusterRouter> activeRouters = new ArrayList<>();
 
     private final PendingCalls pendingCalls = new PendingCalls();
-    private final FlushPacer pacer = new FlushPacer(System.nanoTime());
+    private final FlushPacer pacer;
     private final RetryScheduler retries = new RetryScheduler(this::routeCall);
-    private @Nullable KnownClusters knownClusters;
-    private Runnable disconnectListener = () -> {};
+    private @Nullable LayoutRefresher refresher;
+    private int maxPendingCount;
 
     /** What ended the latest {@link #runSendingTask} early; null once its output has been discarded. */
     private @Nullable Throwable sendFailure;
@@ -71,92 +65,89 @@ public final class ClientCore {
             Protocol protocol,
             List<ClusterLayout> clusters,
             ClientOptions options) {
+        this(loop, channelFactory, protocol, clusters, options, System::nanoTime);
+    }
+
+    /** {@code clock} returns the nanoseconds by which latencies are measured and deadlines pass. */
+    public ClientCore(
+            EventLoop loop,
+            ChannelFactory<? extends Channel> channelFactory,
+            Protocol protocol,
+            List<ClusterLayout> clusters,
+            ClientOptions options,
+            LongSupplier clock) {
         this.loop = loop;
         connector = new Connector(this, loop, channelFactory);
         this.protocol = protocol;
         this.options = options;
-        singleCluster = clusters.size() == 1;
+        this.clock = clock;
         timeoutNanos = options.timeout().toNanos();
         timeoutMessage = "no result within the timeout of " + options.timeout().toMillis() + " ms";
         queueFullMessage = "the client has reached maxPendingRequests=" + options.maxPendingRequests();
-        nowNanos = System.nanoTime();
-        clusters.forEach(this::addCluster);
+        maxPendingCount = options.maxPendingRequests();
+        nowNanos = clock.getAsLong();
+        pacer = new FlushPacer(nowNanos);
+        routes.applyLayout(clusters, this::routeCall, nowNanos);
     }
 
-    private void addCluster(ClusterLayout cluster) {
-        ClusterRouter router = new ClusterRouter(this, nowNanos);
-        if (nodesByAddress.isEmpty()) {
-            // The owner of an unlisted slot is learnt from this cluster's redirect.
-            Arrays.fill(routersBySlot, router);
+    /**
+     * Follows the layouts of {@code refresher}, and makes each new RESP connection check its node's cluster. Must be called
+     * before the first request, on the thread of the constructor.
+     */
+    public void followLayout(LayoutRefresher refresher) {
+        this.refresher = refresher;
+        refresher.addCore(this);
+    }
+
+    private void updateLayout() {
+        if (refresher != null) {
+            routes.applyLayout(refresher.getClusters(), this::routeCall, nowNanos);
         }
-        routersByRanges.put(cluster.slots(), router);
-        cluster.nodes().forEach(address -> findOrAddNode(address, router));
-        cluster.slots().forEach(range -> Arrays.fill(routersBySlot, range.first(), range.last() + 1, router));
-    }
-
-    private Node findOrAddNode(InetSocketAddress address, ClusterRouter router) {
-        return nodesByAddress.computeIfAbsent(address, _ -> router.addNode(address, nowNanos));
-    }
-
-    /** Sets, before the first request, what runs whenever a connection has closed or could not be opened. */
-    public void setDisconnectListener(Runnable listener) {
-        disconnectListener = listener;
-    }
-
-    /** Makes each new RESP connection check its node's cluster. Must be called before the first request. */
-    public void setKnownClusters(KnownClusters knownClusters) {
-        this.knownClusters = knownClusters;
     }
 
     boolean checksIdentity() {
-        return knownClusters != null;
+        return refresher != null;
     }
 
     boolean admitNode(Node node, ClusterIdentity identity) {
-        return node.getRouter().equals(routersByRanges.get(identity.slots()))
-                && Objects.requireNonNull(knownClusters).admitCluster(identity);
+        return Objects.requireNonNull(refresher)
+                .getKnownClusters()
+                .admitCluster(identity)
+                .filter(node.getRouter().getKey()::equals)
+                .isPresent();
     }
 
-    /** Adopts the current addresses of the known {@code clusters}. A node that still answers stays: the list may be old. */
-    public void updateNodes(List<ClusterLayout> clusters) {
-        Map<ClusterRouter, List<InetSocketAddress>> addressesByRouter = clusters.stream()
-                .filter(cluster -> routersByRanges.containsKey(cluster.slots()))
-                .collect(Collectors.toMap(
-                        cluster -> routersByRanges.get(cluster.slots()),
-                        cluster -> cluster.nodes().stream()
-                                .map(this::resolveFromNodes)
-                                .toList()));
-        for (Node node : List.copyOf(nodesByAddress.values())) {
-            List<InetSocketAddress> addresses = addressesByRouter.get(node.getRouter());
-            if (addresses != null && !addresses.contains(node.getAddress()) && !node.isResponsive()) {
-                nodesByAddress.remove(node.getAddress());
-                node.getRouter().removeNode(node);
-            }
-        }
-        addressesByRouter.forEach((router, addresses) -> addresses.forEach(address -> findOrAddNode(address, router)));
-        redirectAddresses.clear();
+    /** Limits the unfinished requests of each cluster to this core's share of {@code maxPendingRequests}. */
+    public void shareLimits(int coreCount) {
+        maxPendingCount = Math.ceilDiv(options.maxPendingRequests(), coreCount);
+    }
+
+    int getMaxPendingCount() {
+        return maxPendingCount;
     }
 
     /** Starts {@code request}, whose arrays must not change until {@code callback} has been called. */
     public void submitRequest(Request request, Callback callback) {
-        // One cluster owns every slot, so its requests need no checksum.
-        submitRequest(request, singleCluster ? 0 : HashSlots.computeSlot(request.namespace()), callback);
+        submitRequest(request, SLOT_OF_NAMESPACE, callback);
     }
 
     /** Starts {@code request} on the cluster that owns {@code routingSlot}. */
     public void submitRequest(Request request, int routingSlot, Callback callback) {
-        ClusterRouter router = routersBySlot[routingSlot];
-        ClusterQuota quota = router.getQuota();
         if (closed) {
             callback.onFailed(ErrorCode.INVALID_ARGUMENT, "the client is closed");
-        } else if (quota.pendingCount >= options.maxPendingRequests()) {
+            return;
+        }
+        Call call = new Call(request, routingSlot, callback, getNowNanos() + timeoutNanos, protocol.usesProbes());
+        updateLayout();
+        ClusterRouter router = routes.findRouter(call);
+        ClusterQuota quota = router.getQuota();
+        if (quota.pendingCount >= maxPendingCount) {
             callback.onFailed(ErrorCode.OVERLOADED, queueFullMessage);
         } else {
-            Call call = new Call(
-                    request, routingSlot, quota, callback, getNowNanos() + timeoutNanos, protocol.usesProbes());
+            call.quota = quota;
             pendingCalls.addCall(call);
             quota.retryBudget.recordRequest();
-            routeCall(call);
+            enqueueCall(call, router);
             router.recordRequest(call, nowNanos);
             pacer.recordRequest(pendingCalls.getCount(), nowNanos);
         }
@@ -164,19 +155,21 @@ public final class ClientCore {
 
     /** Returns whether the rate is so high that {@code requestCount} further requests should wait for a larger batch. */
     public boolean expectsMoreRequests(int requestCount) {
-        return pacer.expectsMoreRequests(pendingCalls.getCount() + requestCount, System.nanoTime());
+        return pacer.expectsMoreRequests(pendingCalls.getCount() + requestCount, readClock());
     }
 
     /** Fails the pending requests and closes all connections. */
     public void close() {
         closed = true;
-        pendingCalls.expireCalls(System.nanoTime() + timeoutNanos, "the client was closed");
-        nodesByAddress.values().forEach(Node::closeConnections);
+        pendingCalls.expireCalls(readClock() + timeoutNanos, "the client was closed");
+        routes.getNodes().forEach(Node::closeConnections);
     }
 
     private void routeCall(Call call) {
-        ClusterRouter router =
-                call.request.hasSlot() ? routersBySlot[call.routingSlot] : findListedOwner(call.routingSlot);
+        enqueueCall(call, routes.findRouter(call));
+    }
+
+    private void enqueueCall(Call call, ClusterRouter router) {
         if (!router.active) {
             activeRouters.add(router);
             router.active = true;
@@ -184,13 +177,8 @@ public final class ClientCore {
         router.enqueueCall(call);
     }
 
-    /** Any cluster answers a listing, so it must not follow what redirects to an outdated address have suggested. */
-    private ClusterRouter findListedOwner(int firstSlot) {
-        return routersByRanges.entrySet().stream()
-                .filter(entry -> entry.getKey().getFirst().first() == firstSlot)
-                .map(Map.Entry::getValue)
-                .findAny()
-                .orElse(routersBySlot[firstSlot]);
+    long readClock() {
+        return clock.getAsLong();
     }
 
     /** Returns the time of the first event of this event-loop iteration, and schedules the iteration's flush. */
@@ -201,7 +189,7 @@ public final class ClientCore {
 
     void scheduleFlush() {
         if (!flushScheduled && !closed) {
-            nowNanos = System.nanoTime();
+            nowNanos = readClock();
             loop.execute(this::flushCalls);
             flushScheduled = true;
         }
@@ -222,7 +210,7 @@ public final class ClientCore {
 
     private void flushCalls() {
         flushScheduled = false;
-        nowNanos = System.nanoTime();
+        nowNanos = readClock();
         // A deferred flush follows the next submission, reply or timer.
         if (!pacer.defersFlush(pendingCalls.getCount(), nowNanos)) {
             pacer.recordFlush(nowNanos);
@@ -250,6 +238,7 @@ public final class ClientCore {
     }
 
     private void runDueTimers() {
+        updateLayout();
         long now = nowNanos;
         for (int index = 0; index < activeRouters.size(); index++) {
             activeRouters.get(index).runTimers(now);
@@ -290,7 +279,7 @@ public final class ClientCore {
     }
 
     Zones getZones() {
-        return knownClusters == null ? Zones.NONE : knownClusters.getZones();
+        return refresher == null ? Zones.NONE : refresher.getKnownClusters().getZones();
     }
 
     long getSubmissionNanos(Call call) {
@@ -301,51 +290,55 @@ public final class ClientCore {
         return pendingCalls.finishCall(call);
     }
 
-    /** Returns null until the name in {@code target} is resolved, which happens on another thread. */
-    @Nullable
-    InetSocketAddress resolveRedirect(String target) {
-        InetSocketAddress address =
-                redirectAddresses.computeIfAbsent(target, this::startLookup).getNow(null);
-        if (address != null && address.isUnresolved()) {
-            redirectAddresses.remove(target);
-            return null;
-        }
-        return address;
-    }
-
-    private CompletableFuture<InetSocketAddress> startLookup(String target) {
-        InetSocketAddress address = resolveFromNodes(Addresses.parseWithoutLookup(target));
-        return address.isUnresolved()
-                ? CompletableFuture.supplyAsync(
-                        () -> Addresses.parseAddress(target),
-                        Thread.ofPlatform().daemon().name("relaymem-lookup")::start)
-                : CompletableFuture.completedFuture(address);
-    }
-
-    /** Replaces an unresolved {@code address} by that of a known node of the same name, if there is one. */
-    private InetSocketAddress resolveFromNodes(InetSocketAddress address) {
-        if (!address.isUnresolved()) {
-            return address;
-        }
-        String name = Addresses.formatAddress(address);
-        return nodesByAddress.values().stream()
-                .filter(node -> Addresses.formatAddress(node.getAddress()).equals(name))
-                .max(Comparator.comparing(Node::isResponsive))
-                .map(Node::getAddress)
-                .orElse(address);
+    RoutingTable getRoutes() {
+        return routes;
     }
 
     void onDisconnected() {
-        disconnectListener.run();
+        if (refresher != null) {
+            refresher.requestRefresh();
+        }
+    }
+
+    /** Returns false if the layout is fixed. */
+    boolean tryRefreshLayoutFrom(Node source) {
+        if (refresher != null) {
+            var _ = refresher.refreshFrom(source.getAddress());
+        }
+        return refresher != null;
+    }
+
+    /**
+     * Asks the node at {@code source}, or any if that is null, for its identity and layout. The result is null without a
+     * responsive connection. May be called on any thread.
+     */
+    CompletableFuture<@Nullable String> fetchTopology(@Nullable InetSocketAddress source) {
+        CompletableFuture<@Nullable String> replies = new CompletableFuture<>();
+        try {
+            loop.execute(() -> runSendingTask(_ -> {
+                List<Node> nodes = routes.getNodes().stream()
+                        .filter(node -> node.isResponsive() && (source == null || source.equals(node.getAddress())))
+                        .toList();
+                if (nodes.isEmpty()) {
+                    replies.complete(null);
+                } else {
+                    nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())).fetchTopology(replies);
+                }
+            }));
+        } catch (RejectedExecutionException _) {
+            replies.complete(null);
+        }
+        return replies;
     }
 
     void onRedirected(Call call, Node source, @Nullable InetSocketAddress address) {
-        if (address != null) {
-            Node target = findOrAddNode(address, source.getRouter());
-            routersBySlot[call.routingSlot] = target.getRouter();
+        Node target = address == null ? null : routes.followRedirect(call, source, address, getNowNanos());
+        if (target != null) {
             target.getRouter().getLeaders().onRedirected(call, source, target, getNowNanos());
+            retryLatestAttempt(call, source);
+        } else if (!call.isSuperseded(source)) {
+            retries.delayCall(call, getNowNanos());
         }
-        retryLatestAttempt(call, source);
     }
 
     void onAttemptLost(Call call, Node node, Refusal refusal) {

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 record ClusterIdentity(
         String clusterId, List<SlotRange> slots, List<String> addresses, List<String> lineage, Zones zones) {
     private static final Pattern FIELDS =
-            Pattern.compile("relaymem_cluster_id:(\\S+)\r\nrelaymem_slots:(\\S+)\r\nrelaymem_addresses:(\\S+)"
+            Pattern.compile("relaymem_cluster_id:(\\S+)\r\nrelaymem_slots:(\\S*)\r\nrelaymem_addresses:(\\S+)"
                     + "(?:\r\nrelaymem_restored_from:(\\S+))?");
 
     /** Returns nothing for a node of a release without these fields. */
@@ -31,6 +31,7 @@ record ClusterIdentity(
         return Optional.of(new ClusterIdentity(
                 fields.group(1),
                 Stream.of(fields.group(2).split(","))
+                        .filter(range -> !range.isEmpty())
                         .map(Discovery::parseSlotRange)
                         .toList(),
                 addresses,

@@ -5,12 +5,14 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Queues the calls of one cluster, and sends each attempt to a node. Writes go to the leader. */
 final class ClusterRouter {
     private final ClientCore core;
+    private final String key;
     private final List<Node> nodes = new ArrayList<>();
     private final List<RecallThroughput> throughputs = new ArrayList<>();
     private final ClusterQuota quota = new ClusterQuota();
@@ -29,12 +31,12 @@ final class ClusterRouter {
     /** Whether the core flushes this router and runs its timers. */
     boolean active;
 
-    ClusterRouter(ClientCore core, long nowNanos) {
+    ClusterRouter(ClientCore core, String key, long nowNanos) {
+        this.key = key;
         this.core = core;
         ranking = new NodeRanking(core, nodes);
         planner = new RecallPlanner(core, nodes, ranking, nowNanos);
-        slowNamespaces = new SlowNamespaces(
-                nodes, hedgePolicy, Math.ceilDiv(core.getOptions().maxPendingRequests(), 2));
+        slowNamespaces = new SlowNamespaces(nodes, hedgePolicy);
         probePolicy = new ProbePolicy(nodes, nowNanos);
         probeSender = new ProbeSender(nodes, probePolicy, hedgePolicy);
         confirmer = new RecallConfirmer(core, probePolicy, probeSender, this);
@@ -60,6 +62,23 @@ final class ClusterRouter {
         leaders.removeNode(node);
         throughputs.remove(node.getThroughput());
         node.closeConnections();
+    }
+
+    /** Returns the {@link ClusterLayout#key}. */
+    String getKey() {
+        return key;
+    }
+
+    boolean hasNodes() {
+        return !nodes.isEmpty();
+    }
+
+    void removeQueuedCalls(Consumer<Call> action) {
+        slowNamespaces.removeExcessCalls(0, anyNodeQueue::addLast);
+        for (ArrayDeque<Call> queue : List.of(leaderQueue, anyNodeQueue)) {
+            queue.forEach(action);
+            queue.clear();
+        }
     }
 
     ClusterQuota getQuota() {
@@ -113,7 +132,8 @@ final class ClusterRouter {
             slowNamespaces.releaseFastCalls(anyNodeQueue::addLast);
             drainQueue(anyNodeQueue, call -> selectServingNode(call, nowNanos), nowNanos);
             slowNamespaces.sendCalls(call -> trySendCall(call, selectNode(call, nowNanos), nowNanos), nowNanos);
-            slowNamespaces.removeExcessCalls(call -> core.failCall(call, SlowNamespaces.QUEUED));
+            slowNamespaces.removeExcessCalls(
+                    Math.ceilDiv(core.getMaxPendingCount(), 2), call -> core.failCall(call, SlowNamespaces.QUEUED));
             probeSender.sendOpenRound(nowNanos);
         }
         if (planner.mayUseProbes()) {

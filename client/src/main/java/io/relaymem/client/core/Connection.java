@@ -11,10 +11,13 @@ import io.netty.handler.codec.DecoderException;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteResult;
 import io.relaymem.api.probe.ReportHeader;
+import io.relaymem.client.core.ClusterLayout.SlotRange;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private static final long CANCELLATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long MIN_CANCELLED_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final Refusal SLOTS_CHANGED =
+            new Refusal(ErrorCode.REPLICA_BEHIND, "the cluster's slots changed during the request", 0);
 
     private final ClientCore core;
     private final Node node;
@@ -50,6 +56,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private long newestServedNanos;
 
     private long highestAnsweredSequence;
+
+    /** What the node stated before the command {@link #firstSequenceOfSlots} was sent; null if it states no slots. */
+    private @Nullable List<SlotRange> servedSlots;
+
+    private long firstSequenceOfSlots;
     private int attemptCount;
     private int recallCount;
     private boolean ready;
@@ -114,7 +125,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         return channel.newProgressivePromise().addListener(new ChannelProgressiveFutureListener() {
             @Override
             public void operationProgressed(ChannelProgressiveFuture future, long progress, long total) {
-                transfers.recordUpload(endSequence, total, System.nanoTime());
+                transfers.recordUpload(endSequence, total, core.readClock());
             }
 
             @Override
@@ -190,7 +201,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
             if (window.findCommand(sequence) instanceof Attempt attempt) {
                 // A node that has answered nothing later has not started the scan, or is paused.
                 if (attempt.call().finished && sequence < highestAnsweredSequence) {
-                    node.getOutput().sendCancellation(this, sequence, nowNanos);
+                    node.getOutput()
+                            .sendCommand(this, new ControlCommand(nowNanos), "CLIENT", "CANCEL", sequence.toString());
                 } else {
                     oldScans.add(sequence);
                 }
@@ -219,6 +231,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
             switch (command) {
                 case ProbeRound round -> node.getRouter().getConfirmer().onProbeFailed(round, node, refusal);
                 case ControlCommand _ -> {}
+                case TextCommand text -> text.listener().accept(null);
                 case Attempt attempt -> {
                     node.onAttemptEnded(attempt.call());
                     core.onAttemptLost(attempt.call(), node, refusal);
@@ -239,9 +252,30 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
 
     @Override
     public void onClusterInfo(String clusterInfo) {
-        if (!ClusterIdentity.parseIdentity(clusterInfo).stream().allMatch(identity -> core.admitNode(node, identity))) {
+        ClusterIdentity identity = ClusterIdentity.parseIdentity(clusterInfo).orElse(null);
+        if (identity != null && !core.admitNode(node, identity)) {
             throw new DecoderException("the node belongs to another cluster");
         }
+        servedSlots = identity == null ? null : identity.slots();
+    }
+
+    /** Sends {@code CLUSTER subcommand}. The result is null if that fails. */
+    CompletableFuture<@Nullable String> fetchClusterText(String subcommand) {
+        CompletableFuture<@Nullable String> text = new CompletableFuture<>();
+        node.getOutput().sendCommand(this, new TextCommand(core.readClock(), text::complete), "CLUSTER", subcommand);
+        return text;
+    }
+
+    @Override
+    public boolean expectsText(long sequence) {
+        return window.findCommand(sequence) instanceof TextCommand;
+    }
+
+    @Override
+    public void onText(long sequence, @Nullable String text) {
+        TextCommand command = (TextCommand) window.getCommand(sequence);
+        window.removeCommand(sequence);
+        command.listener().accept(text);
     }
 
     @Override
@@ -279,6 +313,42 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         if (reply.hasReport() != (attempt.round() != null)) {
             throw createMismatch(sequence);
         }
+        if (servedSlots == null || attempt.call().request.hasSlot() || attempt.call().finished) {
+            acceptResult(sequence, attempt, reply);
+        } else {
+            confirmSlots(sequence, attempt, reply);
+        }
+    }
+
+    /** A result for a whole cluster covers the slots that its node stated both before the request and after the result. */
+    private void confirmSlots(long sequence, Attempt attempt, RecallReply reply) {
+        RecallReply copy = new RecallReply();
+        copy.copyFrom(reply);
+        TextCommand check = new TextCommand(core.getNowNanos(), info -> {
+            if (window.findCommand(sequence) == null) {
+                // The connection has closed, and the call is already being retried.
+                return;
+            }
+            List<SlotRange> slots = info == null
+                    ? null
+                    : ClusterIdentity.parseIdentity(info)
+                            .map(ClusterIdentity::slots)
+                            .orElse(null);
+            if (slots != null && !slots.equals(servedSlots)) {
+                servedSlots = slots;
+                firstSequenceOfSlots = window.getNextSequence();
+            }
+            if (slots == null || sequence < firstSequenceOfSlots) {
+                core.onAttemptLost(endAttempt(sequence).call(), node, SLOTS_CHANGED);
+            } else {
+                copy.setServedSlots(slots);
+                acceptResult(sequence, attempt, copy);
+            }
+        });
+        node.getOutput().sendCommand(this, check, "CLUSTER", "INFO");
+    }
+
+    private void acceptResult(long sequence, Attempt attempt, RecallReply reply) {
         if (!reply.hasReport() || !reply.getReportHeader().provisional()) {
             endAttempt(sequence);
             long overtakingNanos = newestServedNanos - attempt.sentNanos();
@@ -310,7 +380,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
 
     @Override
     public void onRedirected(long sequence, String target) {
-        InetSocketAddress address = core.resolveRedirect(target);
+        InetSocketAddress address = core.getRoutes().resolveRedirect(target);
         core.onRedirected(endAttempt(sequence).call(), node, address);
     }
 
@@ -320,6 +390,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
                 && !Objects.equals(token, core.getOptions().credentials().readCurrentToken())) {
             // Its attempts are repeated on a connection that presents the new token.
             close("had a replaced token");
+            return;
+        }
+        if (expectsText(sequence)) {
+            onText(sequence, null);
             return;
         }
         if (window.getCommand(sequence) instanceof ControlCommand) {

@@ -54,10 +54,10 @@ final class Connector {
         }
         channel.config().setConnectTimeoutMillis(MEASUREMENT_TIMEOUT_MS).setAutoRead(false);
         var _ = loop.register(channel).addListener(_ -> {
-            long startNanos = System.nanoTime();
+            long startNanos = core.readClock();
             var _ = channel.connect(node.getAddress()).addListener(handshake -> {
                 if (handshake.isSuccess()) {
-                    node.getRoundTrip().addSample(System.nanoTime() - startNanos);
+                    node.getRoundTrip().addSample(core.readClock() - startNanos);
                 }
                 var _ = channel.close();
             });

@@ -15,13 +15,15 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Learns all clusters and their nodes, or a status, from any one node. */
 public final class Discovery {
     private static final int SOCKET_TIMEOUT_MS = 3_000;
     private static final int MAX_REPLY_BYTES = 4 << 20;
+    private static final int NODE_ID_LENGTH = 40;
+    private static final int CLUSTER_KEY_LENGTH = 32;
     private static final int ID_COLUMN = 0;
     private static final int ADDRESS_COLUMN = 1;
     private static final int LEADER_ID_COLUMN = 3;
@@ -37,10 +39,24 @@ public final class Discovery {
     /** Skips the nodes that {@code knownClusters} does not admit, and records the result there. */
     public static List<ClusterLayout> discoverClusters(
             List<InetSocketAddress> seeds, ClientOptions options, KnownClusters knownClusters) {
-        List<ClusterLayout> clusters = queryAnyNode(
-                seeds, options, knownClusters::admitCluster, Discovery::parseNodeTable, "CLUSTER", "NODES");
-        knownClusters.recordLayout(clusters);
+        return queryAnyNode(seeds, options, replies -> readLayout(replies, knownClusters), "CLUSTER", "NODES");
+    }
+
+    /** Parses the replies to {@code CLUSTER INFO} and {@code CLUSTER NODES}, which may block to resolve names. */
+    static List<ClusterLayout> readLayout(String replies, KnownClusters knownClusters) throws IOException {
+        ClusterIdentity source = requireAdmitted(replies, knownClusters);
+        List<ClusterLayout> clusters = parseNodeTable(replies);
+        knownClusters.recordLayout(clusters, source);
         return clusters;
+    }
+
+    private static @Nullable ClusterIdentity requireAdmitted(String replies, KnownClusters knownClusters)
+            throws IOException {
+        ClusterIdentity identity = ClusterIdentity.parseIdentity(replies).orElse(null);
+        if (identity != null && !knownClusters.admitSource(identity)) {
+            throw new IOException("the node belongs to another cluster");
+        }
+        return identity;
     }
 
     /** Returns the status of the first of {@code nodes} that answers and that {@code knownClusters} admits. */
@@ -52,23 +68,19 @@ public final class Discovery {
     /** Like {@link #fetchStatus}, for any idempotent {@code command} that replies with JSON. It throws an error that is not retryable. */
     public static JsonNode fetchJson(
             List<InetSocketAddress> nodes, ClientOptions options, KnownClusters knownClusters, String... command) {
-        return queryAnyNode(nodes, options, knownClusters::admitCluster, Discovery::parseJson, command);
+        ReplyParser<JsonNode> parser = replies -> {
+            requireAdmitted(replies, knownClusters);
+            return parseJson(replies);
+        };
+        return queryAnyNode(nodes, options, parser, command);
     }
 
     private static <T> T queryAnyNode(
-            List<InetSocketAddress> seeds,
-            ClientOptions options,
-            Predicate<ClusterIdentity> isAdmitted,
-            ReplyParser<T> parser,
-            String... command) {
+            List<InetSocketAddress> seeds, ClientOptions options, ReplyParser<T> parser, String... command) {
         List<String> failures = new ArrayList<>();
         for (InetSocketAddress seed : seeds) {
             try {
-                String replies = fetchReplies(seed, options.credentials(), command);
-                if (!ClusterIdentity.parseIdentity(replies).stream().allMatch(isAdmitted)) {
-                    throw new IOException("the node belongs to another cluster");
-                }
-                return parser.parseReplies(replies);
+                return parser.parseReplies(fetchReplies(seed, options.credentials(), command));
             } catch (IOException | IllegalArgumentException e) {
                 failures.add(Addresses.formatAddress(seed) + " (" + e.getMessage() + ")");
             }
@@ -142,7 +154,10 @@ public final class Discovery {
 
     private static ClusterLayout parseCluster(String[] leader, List<String[]> rows) {
         Stream<String[]> followers = rows.stream().filter(row -> row[LEADER_ID_COLUMN].equals(leader[ID_COLUMN]));
+        // A node's id is a hash of its cluster's name, and then its number.
+        String id = leader[ID_COLUMN];
         return new ClusterLayout(
+                id.length() == NODE_ID_LENGTH ? id.substring(0, CLUSTER_KEY_LENGTH) : id,
                 Stream.concat(Stream.<String[]>of(leader), followers)
                         .map(row -> Addresses.parseAddress(row[ADDRESS_COLUMN].replaceFirst("@.*", "")))
                         .toList(),

@@ -7,7 +7,9 @@ import io.relaymem.api.RecallRequest;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The connections to one node and its observed responsiveness. */
 final class Node {
@@ -234,6 +236,18 @@ final class Node {
     void sendProbe(ProbeRound round, byte[] command, int length) {
         reporter.recordProbe();
         output.addProbe(round, command, length);
+    }
+
+    /** Requires a ready connection. Completes {@code replies} with those to CLUSTER INFO and CLUSTER NODES, or with null. */
+    void fetchTopology(CompletableFuture<@Nullable String> replies) {
+        Connection connection =
+                connections.stream().filter(Connection::isReady).findFirst().orElseThrow();
+        var _ = connection
+                .fetchClusterText("INFO")
+                .thenAcceptBoth(
+                        connection.fetchClusterText("NODES"),
+                        (info, table) ->
+                                replies.complete(info == null || table == null ? null : info + "\n" + table + "\r\n"));
     }
 
     NodeOutput getOutput() {

@@ -71,11 +71,11 @@ final class NodeOutput {
         }
     }
 
-    /** Asks the node to stop the recall {@code sequence} of {@code connection}. */
-    void sendCancellation(Connection connection, long sequence, long nowNanos) {
+    /** Sends a command that is neither a request nor a probe on {@code connection}, at once. */
+    void sendCommand(Connection connection, SentCommand command, String... arguments) {
         flush();
-        connection.addCommand(new ControlCommand(nowNanos));
-        RespEncoder.encodeCommand(buffer, "CLIENT", "CANCEL", Long.toString(sequence));
+        connection.addCommand(command);
+        RespEncoder.encodeCommand(buffer, arguments);
         writeBuffer(connection);
     }
 

@@ -5,6 +5,7 @@ import io.relaymem.api.Request;
 import io.relaymem.api.WriteResult;
 import io.relaymem.api.probe.ReportHeader;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /** A wire protocol. Routing, retries and hedging do not depend on it. An instance serves one event loop. */
 public interface Protocol {
@@ -56,6 +57,13 @@ public interface Protocol {
         default void onReported(long sequence, ReportHeader header, byte[] input, int offset, int length) {
             throw new IllegalStateException("reply " + sequence + " is a report, but no probe was sent");
         }
+
+        /** Returns true if a bulk string in the reply {@code sequence} is a text, and false if it is a report. */
+        default boolean expectsText(long sequence) {
+            return false;
+        }
+
+        default void onText(long sequence, @Nullable String text) {}
 
         /** The reply is a simple string. */
         default void onAcknowledged(long sequence) {

@@ -40,7 +40,7 @@ final class RecallConfirmer {
 
     void onReport(ProbeRound round, Node node, ReportHeader header, byte[] input, int offset) {
         // The time of the iteration's first event would understate the round trip.
-        long nowNanos = System.nanoTime();
+        long nowNanos = core.readClock();
         node.getReporter().recordReport(header, nowNanos - round.getSentNanos(node), round.isOverdue(node), nowNanos);
         policy.recordReport(node, header, node.getReporter().getLastLatencyNanos());
         round.pendingNodes.remove(node);

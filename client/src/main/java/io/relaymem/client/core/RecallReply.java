@@ -3,6 +3,7 @@ package io.relaymem.client.core;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.relaymem.api.probe.ReportHeader;
+import io.relaymem.client.core.ClusterLayout.SlotRange;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,6 +59,7 @@ public final class RecallReply {
     private RecallPath path = RecallPath.NONE;
     private @Nullable InetSocketAddress source;
     private @Nullable ReportHeader reportHeader;
+    private @Nullable List<SlotRange> servedSlots;
     private long reportedIndex;
 
     /** The part of {@link #bytes} that holds this answer. */
@@ -76,6 +78,7 @@ public final class RecallReply {
         tagRangeEnd = 0;
         offsetShift = 0;
         namespaces.clear();
+        servedSlots = null;
         copiedBytes.truncate(0);
     }
 
@@ -111,13 +114,16 @@ public final class RecallReply {
         this.endOffset = endOffset;
     }
 
-    /** Makes this a copy of the decoded probed result {@code source} that does not refer to the decoder's input. */
+    /** Makes this a copy of the decoded result {@code source} that does not refer to the decoder's input. */
     void copyFrom(RecallReply source) {
         reset(source.index);
         copiedBytes.appendBytes(source.bytes, source.startOffset, source.endOffset - source.startOffset);
         bytes = copiedBytes.getArray();
         offsetShift = source.startOffset;
         cursor = source.cursor;
+        if (!source.namespaces.isEmpty()) {
+            namespaces.addAll(source.namespaces);
+        }
         matchCount = source.matchCount;
         setReport(source.reportHeader, source.reportedIndex);
         memoryCount = source.memoryCount;
@@ -161,6 +167,15 @@ public final class RecallReply {
     /** Returns the address of the node that produced this answer, or null if no {@link ClientCore} delivered it. */
     public @Nullable InetSocketAddress getSource() {
         return source;
+    }
+
+    void setServedSlots(List<SlotRange> servedSlots) {
+        this.servedSlots = servedSlots;
+    }
+
+    /** Returns the slots that an answer across namespaces covers, or null if its node does not state them. */
+    public @Nullable List<SlotRange> getServedSlots() {
+        return servedSlots;
     }
 
     public RecallPath getPath() {

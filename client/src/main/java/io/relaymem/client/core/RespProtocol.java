@@ -91,7 +91,9 @@ public final class RespProtocol implements Protocol {
             }
             if (listener.checksIdentity()) {
                 RespEncoder.encodeCommand(handshake, "CLUSTER", "INFO");
-                pendingHandshakeCount++;
+                // Tells the node that this client follows slot moves, unlike that of 1da26b19.
+                RespEncoder.encodeCommand(handshake, "CLIENT", "SETINFO", "LIB-NAME", "relaymem-java");
+                pendingHandshakeCount += 2;
             }
             RespEncoder.encodeCommand(
                     handshake, unordered ? new String[] {"CLIENT", "UNORDERED", "ON"} : new String[] {"PING"});

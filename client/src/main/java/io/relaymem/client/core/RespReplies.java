@@ -41,6 +41,8 @@ final class RespReplies {
         } else if (type == '+') {
             reader.readLine();
             listener.onAcknowledged(sequence);
+        } else if (type == '$' && listener.expectsText(sequence)) {
+            listener.onText(sequence, reader.readBulkText());
         } else if (type == '$') {
             int length = reader.readBulk();
             ReportHeader header = decodeHeader(reader, length, ReportHeader.ENCODED_BYTES);

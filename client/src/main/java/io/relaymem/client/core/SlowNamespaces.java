@@ -27,12 +27,10 @@ final class SlowNamespaces {
 
     private final HedgePolicy hedgePolicy;
     private final List<Node> nodes;
-    private final int maxWaitingCount;
 
-    SlowNamespaces(List<Node> nodes, HedgePolicy hedgePolicy, int maxWaitingCount) {
+    SlowNamespaces(List<Node> nodes, HedgePolicy hedgePolicy) {
         this.nodes = nodes;
         this.hedgePolicy = hedgePolicy;
-        this.maxWaitingCount = maxWaitingCount;
     }
 
     boolean hasWaitingCalls() {
@@ -130,8 +128,8 @@ final class SlowNamespaces {
         }
     }
 
-    /** Passes the oldest calls of the longest queues to {@code action} while too many wait. */
-    void removeExcessCalls(Consumer<Call> action) {
+    /** Passes the oldest calls of the longest queues to {@code action} while over {@code maxWaitingCount} wait. */
+    void removeExcessCalls(int maxWaitingCount, Consumer<Call> action) {
         int waitingCount = 0;
         for (NamespaceScans scans : backlog) {
             waitingCount += scans.waitingCalls.size();
@@ -142,6 +140,9 @@ final class SlowNamespaces {
                     .orElseThrow()
                     .waitingCalls
                     .removeFirst());
+        }
+        if (maxWaitingCount == 0) {
+            backlog.clear();
         }
     }
 

@@ -17,7 +17,7 @@ class NamespaceScansTest {
 
     private static Call createCall(long deadlineNanos) {
         RecallRequest count = new RecallRequest.Count(new byte[] {'u'}, List.of(), null, RecallRequest.LINEARIZABLE);
-        return new Call(count, 0, new ClusterQuota(), null, deadlineNanos, /* probes= */ false);
+        return new Call(count, 0, null, deadlineNanos, /* probes= */ false);
     }
 
     /** The nodes finish {@code scansPerSecond} in the order of arrival, and the client always has more. */
