@@ -29,7 +29,8 @@ record ClientPool(List<Driver> drivers) implements Driver {
                             Math.ceilDiv(workload.connections(), totalCount),
                             workload.pipelineDepth(),
                             workload.probes(),
-                            zoneCount == 0 ? DriverOptions.NO_ZONE : (firstClient + index) % zoneCount);
+                            zoneCount == 0 ? DriverOptions.NO_ZONE : (firstClient + index) % zoneCount,
+                            workload.javaClientCount() == 0);
                     return switch (workload.client()) {
                         case JAVA -> target.openDriver(loop, options);
                         case API -> target.openApiDriver(loop, options);

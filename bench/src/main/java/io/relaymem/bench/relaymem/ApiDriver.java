@@ -27,15 +27,17 @@ import java.util.function.Consumer;
 
 /**
  * Sends the generator's requests as an application does: with strings, builders and futures, to a client that has its own
- * I/O thread. The checker sees only what the public results contain.
+ * I/O threads. The checker sees only what the public results contain.
  */
 final class ApiDriver implements Driver {
     private final EventLoop loop;
     private final RelaymemClient client;
+    private final Runnable closeAction;
     private final RecallReply reply = new RecallReply();
     private final List<byte[]> tags = new ArrayList<>();
 
-    ApiDriver(EventLoop loop, RelaymemClient client) {
+    ApiDriver(EventLoop loop, RelaymemClient client, Runnable closeAction) {
+        this.closeAction = closeAction;
         this.loop = loop;
         this.client = client;
     }
@@ -131,6 +133,6 @@ final class ApiDriver implements Driver {
 
     @Override
     public void close() {
-        client.close();
+        closeAction.run();
     }
 }

@@ -157,8 +157,12 @@ public final class ClusterTarget implements Target {
     @Override
     public Driver openDriver(EventLoop loop, DriverOptions driverOptions) {
         // Like common HTTP clients, the driver does not pipeline.
-        DriverOptions httpOptions =
-                new DriverOptions(driverOptions.connectionCount(), 1, /* probes= */ false, driverOptions.zoneIndex());
+        DriverOptions httpOptions = new DriverOptions(
+                driverOptions.connectionCount(),
+                1,
+                /* probes= */ false,
+                driverOptions.zoneIndex(),
+                driverOptions.shared());
         return openPipelinedDriver(
                 loop,
                 protocol,

@@ -19,7 +19,9 @@ import io.relaymem.client.core.RespProtocol;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ public class EndpointTarget implements Target {
 
     private final ClientOptions options;
     private final List<ClusterLayout> clusters;
+    private final Map<ClientOptions, RelaymemClient> sharedClients = new ConcurrentHashMap<>();
 
     public EndpointTarget(List<InetSocketAddress> addresses, Credentials credentials) {
 
@@ -85,7 +88,16 @@ public class EndpointTarget implements Target {
     public Driver openApiDriver(EventLoop loop, DriverOptions driverOptions) {
         ClientOptions clientOptions =
                 ClientDriver.createOptions(clusters, options.credentials(), driverOptions, findZone(driverOptions));
-        return new ApiDriver(loop, connectClient(clientOptions));
+        if (!driverOptions.shared()) {
+            RelaymemClient client = connectClient(clientOptions);
+            return new ApiDriver(loop, client, client::close);
+        }
+        RelaymemClient client = sharedClients.computeIfAbsent(clientOptions, this::connectClient);
+        // The drivers of a generator are closed together.
+        return new ApiDriver(loop, client, () -> {
+            sharedClients.remove(clientOptions, client);
+            client.close();
+        });
     }
 
     @Override
