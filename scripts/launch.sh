@@ -8,7 +8,7 @@ choose_heap_options() {
   "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData -cp "$1" \
     io.relaymem.cluster.NodeFootprint "${@:2}" | while read -r line; do
     # The JVM also writes its warnings to standard output.
-    [[ $line != -Xm* ]] || printf '%s ' "$line"
+    [[ $line != -X* ]] || printf '%s ' "$line"
   done
 }
 
@@ -28,11 +28,14 @@ launch_command() {
       read -ra heap_options <<<"$(choose_heap_options "$jar_file" "${jvm_options[@]}")"
       jvm_options=("@$NODE_JVM_OPTIONS_FILE" "${heap_options[@]}" "${jvm_options[@]}")
       ;;
-    # A collection pause or a recompilation in the load generator would count as latency of the cluster.
+    # A recompilation or a concurrent collector on the generator's CPUs would count as latency of the cluster.
+    # See journal/tail-at-high-rates.md.
     bench | peers | soak)
       local heap_size=${RELAYMEM_GENERATOR_HEAP_SIZE:-$(($(nproc) < 32 ? 1 : 4))g}
-      jvm_options=(-XX:+UseZGC "-Xms$heap_size" "-XX:SoftMaxHeapSize=$heap_size" -XX:+AlwaysPreTouch
-        -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -Dio.netty.leakDetection.level=disabled)
+      jvm_options=(-XX:+UseParallelGC -XX:ParallelGCThreads=4 "-Xms$heap_size" -XX:NewRatio=1 -XX:-UseAdaptiveSizePolicy
+        -XX:MaxTenuringThreshold=1 -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch -XX:+UseCompactObjectHeaders
+        -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-ProfileExceptionHandlers
+        -Dio.netty.leakDetection.level=disabled)
       ;;
     # The demo's rate is low, so C2 would cost more CPU than it saves.
     demo) jvm_options=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC) ;;

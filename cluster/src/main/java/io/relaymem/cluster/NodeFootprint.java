@@ -49,7 +49,13 @@ public final class NodeFootprint {
                 DEFAULT_YOUNG_GENERATION_MIB,
                 DEFAULT_YOUNG_GENERATION_MIB * Math.min(loopCount, MAX_YOUNG_GENERATION_FACTOR));
         int limitMib = Math.clamp(memoryMib / 2, MIN_HEAP_LIMIT_MIB, MAX_HEAP_LIMIT_MIB);
-        return formatHeapOptions(youngMib, DEFAULT_OLD_GENERATION_MIB, limitMib);
+        List<String> sizeOptions = formatHeapOptions(youngMib, DEFAULT_OLD_GENERATION_MIB, limitMib);
+        // In a virtual machine, the first access to a huge page can take 5 ms, which would extend a collection's pause.
+        // Smaller nodes save the resident memory instead.
+        return youngMib < DEFAULT_YOUNG_GENERATION_MIB * MAX_YOUNG_GENERATION_FACTOR
+                ? sizeOptions
+                : Stream.concat(sizeOptions.stream(), Stream.of("-XX:+AlwaysPreTouch"))
+                        .toList();
     }
 
     /** Returns the options for a node of a local fleet that has more nodes than the machine has cores. */

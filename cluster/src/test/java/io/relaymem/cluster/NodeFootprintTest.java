@@ -19,8 +19,8 @@ final class NodeFootprintTest {
         "1, 32768, 1, -Xmn64m -Xms160m -Xmx1024m",
         "2, 32768, 2, -Xmn128m -Xms224m -Xmx1024m",
         "3, 32768, 2, -Xmn128m -Xms224m -Xmx1024m",
-        "4, 32768, 4, -Xmn256m -Xms352m -Xmx1024m",
-        "64, 32768, 8, -Xmn256m -Xms352m -Xmx1024m",
+        "4, 32768, 4, -Xmn256m -Xms352m -Xmx1024m -XX:+AlwaysPreTouch",
+        "64, 32768, 8, -Xmn256m -Xms352m -Xmx1024m -XX:+AlwaysPreTouch",
         "64, 2048, 8, -Xmn128m -Xms224m -Xmx1024m",
         "64, 400, 8, -Xmn64m -Xms160m -Xmx256m"
     })
