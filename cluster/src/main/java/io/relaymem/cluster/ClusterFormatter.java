@@ -94,7 +94,9 @@ final class ClusterFormatter {
 
     /** A backup lacks the revocations that were made after it, and the fleet's tokens file may be outdated. */
     private void copyFleetRevocations() {
-        if (options.tokens() && FleetDirectory.findEntry(directory).isPresent()) {
+        if (options.tokens()
+                && options.fleet() != null
+                && FleetDirectory.ofCluster(directory).hasFleet()) {
             Revocations revocations = FleetDirectory.ofCluster(directory).readRevocations();
             nodes.forEach(node -> new RevocationFile(node.dataDir()).addRevocations(revocations));
         }

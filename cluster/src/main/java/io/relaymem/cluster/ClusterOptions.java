@@ -1,7 +1,9 @@
 package io.relaymem.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cluster.fault.PeerNetwork;
+import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.server.config.NodeSettings;
@@ -78,6 +80,13 @@ public record ClusterOptions(
     @JsonIgnore
     public String getClusterName() {
         return fleet == null ? "c1" : fleet.clusterName();
+    }
+
+    /** Returns these options for a cluster that joins this one's fleet. */
+    ClusterOptions forAddedCluster(FleetShare share, int addedBasePort) {
+        ObjectNode json = JsonFiles.toTree(this).put("base_port", addedBasePort);
+        return JsonFiles.MAPPER.convertValue(
+                json.putPOJO("phase", Phase.RAFT).putPOJO("fleet", share), ClusterOptions.class);
     }
 
     /** Returns the number of nodes on this machine, including those of the fleet's other clusters. */

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** The file layout of a local fleet: {@code fleet.json}, and one {@link ClusterDirectory} for each cluster. */
 record FleetDirectory(Path root) {
@@ -42,7 +43,8 @@ record FleetDirectory(Path root) {
         findEntry(cluster).ifPresent(entry -> {
             if (share == null
                     || !share.clusterName().equals(entry.name())
-                    || !share.slots().equals(entry.slots())) {
+                    || !(share.slots().equals(entry.slots())
+                            || ofCluster(cluster).readMap().hasMovableSlots())) {
                 throw new ClusterException(
                         "%s lists %s as cluster %s with the slots %s, but it holds another cluster; move that one out of the fleet"
                                 .formatted(
@@ -97,9 +99,12 @@ record FleetDirectory(Path root) {
 
     /** Copies one cluster's {@code cluster.json} into {@code fleet.json}. */
     void updateCluster(FleetShare share) {
-        runLocked(() -> writeMap(readMap().clusters().stream()
-                .map(cluster -> cluster.name().equals(share.clusterName()) ? readCluster(share) : cluster)
-                .toList()));
+        updateMap(map ->
+                map.withNodes(share.clusterName(), _ -> readCluster(share).nodes()));
+    }
+
+    void updateMap(UnaryOperator<FleetMap> change) {
+        runLocked(() -> JsonFiles.replaceFile(getFleetFile(), change.apply(readMap())));
     }
 
     FleetCluster readCluster(FleetShare share) {

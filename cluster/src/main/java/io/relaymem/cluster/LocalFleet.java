@@ -166,6 +166,10 @@ public final class LocalFleet {
                 .orElseGet(() -> ClusterAdmin.listAdmins(map, credentials));
     }
 
+    FleetDirectory getDirectory() {
+        return directory;
+    }
+
     public FleetMap readMap() {
         return directory.readMap();
     }

@@ -1,7 +1,6 @@
 package io.relaymem.cluster.fleet;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import io.relaymem.api.Credentials;
 import io.relaymem.api.ErrorCode;
@@ -71,11 +70,7 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
                         node.path("peer_port").asInt(),
                         null))
                 .toList();
-        List<SlotRange> slots = Splitter.on(',')
-                .splitToStream(json.path("slots").asText(SlotRange.ALL.toString()))
-                .map(range -> Splitter.on('-').splitToList(range))
-                .map(bounds -> new SlotRange(Integer.parseInt(bounds.getFirst()), Integer.parseInt(bounds.getLast())))
-                .toList();
+        List<SlotRange> slots = SlotRange.parseSlots(json.path("slots").asText(SlotRange.ALL.toString()));
         return new ClusterAdmin(
                 new FleetCluster(json.path("cluster").asText(), slots, nodes), status.getClusterId(), credentials);
     }

@@ -4,7 +4,6 @@ import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.FileLocks;
 import io.relaymem.cluster.support.JsonFiles;
-import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.NodeAddress;
@@ -15,10 +14,11 @@ import io.relaymem.server.zone.ZoneChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.apache.commons.io.FileUtils;
 
-/** The output of {@link FleetConfigurator}, which {@code fleetFile} is part of, when a machine is replaced. */
+/** The output of {@link FleetConfigurator}, which {@code fleetFile} is part of, as machines and clusters change. */
 public record DeploymentDirectory(Path fleetFile) {
     private static final String CONFIG_FILE_NAME = "node.json";
 
@@ -72,14 +72,28 @@ public record DeploymentDirectory(Path fleetFile) {
         return configFile;
     }
 
-    /** Updates the fleet file, and its copy for the host of {@code address}. */
     public void recordAddress(String clusterName, NodeAddress address) {
+        updateMap(map -> map.withNodes(
+                clusterName,
+                nodes -> nodes.stream()
+                        .map(node -> node.id() == address.id() ? FleetNode.fromAddress(address) : node)
+                        .toList()));
+    }
+
+    /** Changes the fleet file, and its copy in the directory of each host that it lists. */
+    public void updateMap(UnaryOperator<FleetMap> change) {
         try {
             FileLocks.runLocked(fleetFile.resolveSibling(fleetFile.getFileName() + ".lock"), () -> {
-                FleetMap map = FleetMap.of(FleetMap.readFile(fleetFile).clusters().stream()
-                        .map(cluster -> cluster.name().equals(clusterName) ? replaceNode(cluster, address) : cluster)
-                        .toList());
-                JsonFiles.replaceFile(getHostDirectory(address.host()).resolve(FleetConfigurator.FLEET_FILE), map);
+                FleetMap previous = FleetMap.readFile(fleetFile);
+                FleetMap map = change.apply(previous);
+                if (map.equals(previous)) {
+                    return;
+                }
+                map.clusters().stream()
+                        .flatMap(cluster -> cluster.nodes().stream())
+                        .map(node -> getHostDirectory(node.host()))
+                        .filter(Files::isDirectory)
+                        .forEach(host -> JsonFiles.replaceFile(host.resolve(FleetConfigurator.FLEET_FILE), map));
                 JsonFiles.replaceFile(fleetFile, map);
             });
         } catch (IOException e) {
@@ -87,9 +101,15 @@ public record DeploymentDirectory(Path fleetFile) {
         }
     }
 
-    private static FleetCluster replaceNode(FleetCluster cluster, NodeAddress address) {
-        List<FleetNode> nodes = new ArrayList<>(cluster.nodes());
-        nodes.set(address.id() - 1, FleetNode.fromAddress(address));
-        return new FleetCluster(cluster.name(), cluster.slots(), nodes);
+    NodeConfig readConfig(String host) {
+        return NodeConfigFile.readConfig(getHostDirectory(host).resolve(CONFIG_FILE_NAME));
+    }
+
+    void deleteHost(String host) {
+        try {
+            FileUtils.deleteDirectory(getHostDirectory(host).toFile());
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("delete " + getHostDirectory(host), e);
+        }
     }
 }

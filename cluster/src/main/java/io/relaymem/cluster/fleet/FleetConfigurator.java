@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.file.PathUtils;
 
@@ -59,18 +60,40 @@ public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory,
             SecurityDirectory.resolveIn(outputDirectory).createTokens();
             JsonFiles.replaceFile(outputDirectory.resolve(FLEET_FILE), map);
             for (FleetCluster cluster : map.clusters()) {
-                writeCluster(cluster, outputDirectory);
-                if (hosts.getFirst().zone() != null) {
-                    ZoneChange zones = ZoneChange.ofZones(HostsFile.findZones(hosts, cluster));
-                    cluster.nodes()
-                            .forEach(node -> zones.writeFile(
-                                    outputDirectory.resolve("hosts", node.host(), ZoneChange.FILE_NAME)));
-                }
+                writeCluster(cluster, hosts, outputDirectory);
             }
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("write to " + outputDirectory, e);
         }
         return map;
+    }
+
+    /** Returns the configurator of {@code nodeCount} more hosts like that of {@code config}. */
+    static FleetConfigurator fromConfig(NodeConfig config, int nodeCount) {
+        return new FleetConfigurator(
+                nodeCount,
+                config.getNode(config.nodeId()).respPort() - 1,
+                config.dataDir(),
+                config.settings(),
+                config.security().tls() != null);
+    }
+
+    /** Writes the directories of {@code hosts}, which {@code map} does not list yet, as a cluster without slots. */
+    FleetCluster writeAddedCluster(String name, List<Host> hosts, FleetMap map, Path outputDirectory) {
+        FleetCluster cluster = new FleetCluster(
+                name, List.of(), createMap(hosts).clusters().getFirst().nodes());
+        // Refuses a host that the fleet already has.
+        var _ = map.withAddedCluster(cluster);
+        try {
+            for (Host host : hosts) {
+                FileUtils.deleteDirectory(
+                        outputDirectory.resolve("hosts", host.name()).toFile());
+            }
+            writeCluster(cluster, hosts, outputDirectory);
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("write to " + outputDirectory, e);
+        }
+        return cluster;
     }
 
     private FleetMap createMap(List<Host> hosts) {
@@ -99,7 +122,7 @@ public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory,
         return new FleetCluster(share.clusterName(), share.slots(), nodes);
     }
 
-    private void writeCluster(FleetCluster cluster, Path outputDirectory) throws IOException {
+    private void writeCluster(FleetCluster cluster, List<Host> hosts, Path outputDirectory) throws IOException {
         SecurityDirectory security = SecurityDirectory.resolveIn(outputDirectory);
         UUID clusterId = UUID.randomUUID();
         String secret = SecurityDirectory.generateClusterSecret();
@@ -109,6 +132,10 @@ public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory,
             PrivateFiles.writeText(hostDirectory.resolve(TOKENS_FILE), Files.readString(security.getTokensFile()));
             Files.copy(outputDirectory.resolve(FLEET_FILE), hostDirectory.resolve(FLEET_FILE));
             Files.writeString(hostDirectory.resolve(UNIT_FILE_NAME), createUnit());
+            if (hosts.getFirst().zone() != null) {
+                ZoneChange.ofZones(HostsFile.findZones(hosts, cluster))
+                        .writeFile(hostDirectory.resolve(ZoneChange.FILE_NAME));
+            }
             SecurityConfig securityConfig = new SecurityConfig(
                     TOKENS_FILE,
                     tls ? security.issueCertificate(List.of(node.host()), hostDirectory) : null,

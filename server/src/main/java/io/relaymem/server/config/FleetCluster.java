@@ -22,9 +22,6 @@ public record FleetCluster(String name, List<SlotRange> slots, List<FleetNode> n
         }
         slots = List.copyOf(slots);
         nodes = List.copyOf(nodes);
-        if (slots.isEmpty()) {
-            throw new ConfigException("slots must have at least one range");
-        }
         ConfigChecks.requireRange("the length of nodes", nodes.size(), 1, ReplicaConfig.MAX_NODE_COUNT);
         ConfigChecks.requireConsecutiveNodeIds(nodes.stream().map(FleetNode::id).toList());
     }

@@ -2,30 +2,40 @@ package io.relaymem.server.config;
 
 import io.relaymem.api.HashSlots;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a fleet file: independent clusters, of which exactly one owns each hash slot.
  *
- * @param version the file format; a file without one has version 1
+ * @param version the file format; a file without one has version 1. From version 2, slots may have moved, and a cluster may have none.
  */
 public record FleetMap(@Nullable Integer version, List<FleetCluster> clusters) {
     private static final int VERSION = 1;
+    private static final int MOVABLE_VERSION = 2;
 
     public FleetMap {
-        if (version != null && version != VERSION) {
-            throw new ConfigException("version must be %d, got %d".formatted(VERSION, version));
+        if (version != null && version != VERSION && version != MOVABLE_VERSION) {
+            throw new ConfigException("version must be %d or %d, got %d".formatted(VERSION, MOVABLE_VERSION, version));
         }
         ConfigChecks.requireValue("clusters", clusters);
         clusters = List.copyOf(clusters);
+        if (!Objects.equals(version, MOVABLE_VERSION)
+                && clusters.stream().anyMatch(cluster -> cluster.slots().isEmpty())) {
+            throw new ConfigException("slots must have at least one range");
+        }
         requireUniqueNamesAndAddresses(clusters);
         requireOneOwnerPerSlot(clusters);
     }
@@ -41,6 +51,50 @@ public record FleetMap(@Nullable Integer version, List<FleetCluster> clusters) {
 
     public Optional<FleetCluster> findCluster(String name) {
         return clusters.stream().filter(cluster -> cluster.name().equals(name)).findFirst();
+    }
+
+    /** Returns whether the slots may differ from those with which the clusters were created. */
+    public boolean hasMovableSlots() {
+        return Objects.equals(version, MOVABLE_VERSION);
+    }
+
+    /** Returns this map in the format that release 1da26b19 refuses. */
+    public FleetMap withMovableSlots() {
+        return new FleetMap(MOVABLE_VERSION, clusters);
+    }
+
+    public FleetMap withClusters(List<FleetCluster> newClusters) {
+        return new FleetMap(Objects.requireNonNullElse(version, VERSION), newClusters);
+    }
+
+    public FleetMap withAddedCluster(FleetCluster cluster) {
+        return new FleetMap(
+                MOVABLE_VERSION,
+                Stream.concat(clusters.stream(), Stream.of(cluster)).toList());
+    }
+
+    /** Returns this map with the nodes of the cluster {@code name} changed, if it has one. */
+    public FleetMap withNodes(String name, UnaryOperator<List<FleetNode>> change) {
+        return withClusters(clusters.stream()
+                .map(cluster -> cluster.name().equals(name)
+                        ? new FleetCluster(name, cluster.slots(), change.apply(cluster.nodes()))
+                        : cluster)
+                .toList());
+    }
+
+    public FleetMap withMovedSlots(List<SlotRange> ranges, String targetName) {
+        BitSet movedSlots = SlotRange.toBitSet(ranges);
+        List<FleetCluster> updated = new ArrayList<>();
+        for (FleetCluster cluster : clusters) {
+            BitSet slots = SlotRange.toBitSet(cluster.slots());
+            if (cluster.name().equals(targetName)) {
+                slots.or(movedSlots);
+            } else {
+                slots.andNot(movedSlots);
+            }
+            updated.add(new FleetCluster(cluster.name(), SlotRange.fromBitSet(slots), cluster.nodes()));
+        }
+        return new FleetMap(MOVABLE_VERSION, updated);
     }
 
     /** Returns, for each slot, the index of its owner in {@code clusters}. */

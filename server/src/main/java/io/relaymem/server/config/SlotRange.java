@@ -2,10 +2,15 @@ package io.relaymem.server.config;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.base.Splitter;
 import io.relaymem.api.HashSlots;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** An inclusive range of hash slots. Its JSON form is {@code [first, last]}. */
 public record SlotRange(int first, int last) {
@@ -25,12 +30,7 @@ public record SlotRange(int first, int last) {
 
     /** Returns the same text for all lists of the same slots, such as {@code 0-99,200-299}. */
     public static String formatSlots(List<SlotRange> ranges) {
-        BitSet slots = toBitSet(ranges);
-        StringJoiner text = new StringJoiner(",");
-        for (int first = slots.nextSetBit(0); first >= 0; first = slots.nextSetBit(slots.nextClearBit(first))) {
-            text.add(new SlotRange(first, slots.nextClearBit(first) - 1).toString());
-        }
-        return text.toString();
+        return fromBitSet(toBitSet(ranges)).stream().map(SlotRange::toString).collect(Collectors.joining(","));
     }
 
     public static BitSet toBitSet(List<SlotRange> ranges) {
@@ -55,5 +55,34 @@ public record SlotRange(int first, int last) {
     @Override
     public String toString() {
         return first + "-" + last;
+    }
+
+    /** Returns the ranges of the set bits, in ascending order. */
+    public static List<SlotRange> fromBitSet(BitSet slots) {
+        List<SlotRange> ranges = new ArrayList<>();
+        for (int first = slots.nextSetBit(0); first >= 0; first = slots.nextSetBit(slots.nextClearBit(first))) {
+            ranges.add(new SlotRange(first, slots.nextClearBit(first) - 1));
+        }
+        return ranges;
+    }
+
+    /** Reads a result of {@link #formatSlots}. It also accepts single slots and spaces. */
+    public static List<SlotRange> parseSlots(String text) {
+        return Splitter.on(',')
+                .trimResults()
+                .omitEmptyStrings()
+                .splitToStream(text)
+                .map(SlotRange::parseRange)
+                .toList();
+    }
+
+    private static SlotRange parseRange(String text) {
+        Matcher bounds = Pattern.compile("(\\d{1,9})(?: *- *(\\d{1,9}))?").matcher(text);
+        if (!bounds.matches()) {
+            throw new ConfigException("expected a slot or a range such as 0-999, got '" + text + "'");
+        }
+        return new SlotRange(
+                Integer.parseInt(bounds.group(1)),
+                Integer.parseInt(Objects.requireNonNullElse(bounds.group(2), bounds.group(1))));
     }
 }

@@ -64,6 +64,7 @@ public final class OperatorEndpoints {
         UsageEndpoints usage = new UsageEndpoints(statusSource);
         postHandlers.put("/v1/usage", usage::reportNamespaces);
         postHandlers.put("/v1/usage/slots", usage::reportSlots);
+        postHandlers.put("/v1/clients/outdated", usage::listOutdatedClients);
         postHandlers.put("/v1/quota", usage::changeQuota);
         getHandlers.put("/v1/quotas", usage::listQuotas);
         for (MigrationStep step : MigrationStep.values()) {

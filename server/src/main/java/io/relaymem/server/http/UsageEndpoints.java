@@ -9,7 +9,7 @@ import io.relaymem.server.usage.UsageService;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** {@code POST /v1/usage}, {@code POST /v1/usage/slots}, {@code POST /v1/quota} and {@code GET /v1/quotas}. */
+/** The endpoints for usage, quotas and outdated clients. */
 record UsageEndpoints(StatusSource statusSource) {
     private static final Map<String, CommandParameters.Type> USAGE_PARAMETERS = Map.of(
             "prefix",
@@ -44,6 +44,11 @@ record UsageEndpoints(StatusSource statusSource) {
     void reportSlots(HttpExchange exchange, byte[] body) {
         var _ = CommandParameters.parseBody(body, Map.of());
         sendResult(exchange, getService().reportSlots());
+    }
+
+    void listOutdatedClients(HttpExchange exchange, byte[] body) {
+        var _ = CommandParameters.parseBody(body, Map.of());
+        exchange.sendJson(200, getService().getOutdatedClients().renderJson());
     }
 
     void changeQuota(HttpExchange exchange, byte[] body) {

@@ -38,6 +38,7 @@ public final class RespConnection extends ClientConnection {
     private final RespDecoder decoder = new RespDecoder();
     private final RespSession session;
 
+    private final ReleaseDetector releaseDetector;
     private boolean refreshingShards;
     private int uncountedProbeBytes;
 
@@ -51,6 +52,8 @@ public final class RespConnection extends ClientConnection {
         session = new RespSession(identity, requests);
         this.statusSource = statusSource;
         this.fleet = fleet;
+        releaseDetector = new ReleaseDetector(
+                () -> statusSource.getUsageService().getOutdatedClients().addConnection(channel));
         dimension = statusSource.getConfig().settings().dimension();
     }
 
@@ -108,6 +111,7 @@ public final class RespConnection extends ClientConnection {
         if (arguments.getCount() == 0) {
             return;
         }
+        releaseDetector.observeCommand(arguments);
         RespFormat format = session.createFormat();
         try {
             RequestKind kind = RespRequestParser.findKind(arguments);

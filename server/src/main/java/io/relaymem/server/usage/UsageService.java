@@ -53,6 +53,7 @@ public final class UsageService {
 
     private final Semaphore reportPermits = new Semaphore(MAX_PENDING_REPORTS);
     private final List<NamespaceSampler> samplers = new CopyOnWriteArrayList<>();
+    private final OutdatedClients outdatedClients = new OutdatedClients();
     private final ReplicaGateway replica;
 
     @SuppressWarnings("ArrayRecordComponent") // Ranks are compared by their components.
@@ -60,6 +61,10 @@ public final class UsageService {
 
     public UsageService(ReplicaGateway replica) {
         this.replica = replica;
+    }
+
+    public OutdatedClients getOutdatedClients() {
+        return outdatedClients;
     }
 
     public void addSampler(NamespaceSampler sampler) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,12 +54,22 @@ class FleetMapTest {
             "c2"           | "c1"           | two clusters have the name "c1"
             "c2"           | "../c2"        | clusters[1]: name must match
             "resp_port": 4 | "resp_port": 2 | node 1 of c1 and node 1 of c2 both use 127.0.0.1:2
+            [100, 199]     | ``             | slots must have at least one range
             "c2",          | "c2"           | line 4
             """)
     void namesTheBadKeyOrLine(String original, String replacement, String expectedMessage) {
         assertThatThrownBy(() -> readText(TWO_CLUSTERS.replace(original, replacement)))
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContainingAll("fleet.json", expectedMessage);
+    }
+
+    @Test
+    void clusterMayLoseAllItsSlotsFromVersion2() throws IOException {
+        FleetMap moved = readText(TWO_CLUSTERS).withMovedSlots(SlotRange.parseSlots("100, 101 - 199"), "c1");
+
+        assertThat(moved.clusters()).extracting(FleetCluster::slots).containsExactly(List.of(SlotRange.ALL), List.of());
+        assertThat(readText(RecordFiles.formatRecord(moved.withNodes("c1", nodes -> nodes))))
+                .isEqualTo(moved);
     }
 
     @Test
