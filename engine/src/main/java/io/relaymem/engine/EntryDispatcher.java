@@ -1,8 +1,10 @@
 package io.relaymem.engine;
 
 import io.relaymem.api.HashSlots;
+import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
+import io.relaymem.engine.move.EntryPosition;
 import io.relaymem.engine.store.EarliestRecords;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
@@ -10,6 +12,7 @@ import io.relaymem.engine.store.MemoryStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -71,6 +74,13 @@ final class EntryDispatcher {
     }
 
     void submitWrite(long epoch, long timestampMs, UnsafeBuffer command, @Nullable Consumer<ApplyResult> callback) {
+        if (Command.readVersion(command) == Command.MOVE_MARKER
+                && state.getSettings().clusterVersion() > 1) {
+            recordTimestamp(timestampMs);
+            EntryPosition position = new EntryPosition(epoch, submittedIndex, timestampMs);
+            new MoveSubmission(this, state, position, Buffers.toByteBuffer(command), callback).submitCommand();
+            return;
+        }
         boolean isNewSecond = timestampMs / 1_000 != state.getLastTimestampMs() / 1_000;
         if (Command.readVersion(command) == Command.VERSION_2) {
             lastVersion2Index = submittedIndex;
@@ -83,12 +93,27 @@ final class EntryDispatcher {
         int slot = Command.readSlot(command);
         lastChangeIndexes[slot] = submittedIndex;
         WriteTask task = new WriteTask(slot, epoch, submittedIndex, timestampMs, command, callback);
+        task.isSlotOwned = state.getSlots().getTable().isOwned(slot);
         boolean isWithinLimits = usage.reserveGrowth(task, state.getSettings());
         boolean mayChangeVersion2Ids = lastVersion2Index > state.getAppliedIndex() || progress.canVersion2IdsShrink();
         task.isSerial = !isWithinLimits || mayChangeVersion2Ids;
         task.totalCheck = state.getQuotas().reserveGrowth(command);
         task.isSerial |= task.totalCheck != null;
         addTask(task);
+    }
+
+    /** {@code slots} has those that the task can change. */
+    void submitMoveTask(MoveTask task, BitSet slots) {
+        for (int slot = task.partition; slot < slots.length(); slot += EngineState.PARTITION_COUNT) {
+            lastChangeIndexes[slot] = slots.get(slot) ? submittedIndex : lastChangeIndexes[slot];
+        }
+        usage.reserveGrowth(task);
+        state.getQuotas().reserveGrowthOfAll(task.getMaxGrowthBytes());
+        addTask(task);
+    }
+
+    void raiseLatestRequestTime(long timeMs) {
+        latestRequestTimeMs = Math.max(latestRequestTimeMs, timeMs);
     }
 
     void submitExpiry(long timestampMs, int[] slots) {
@@ -282,6 +307,8 @@ final class EntryDispatcher {
         usage.recordFinishedTask(task);
         if (task instanceof WriteTask write) {
             write.deliverResult();
+        } else if (task instanceof MoveTask move) {
+            move.deliverResult();
         } else if (task instanceof ApplyTask.Expiry) {
             pendingExpiryCounts[task.partition]--;
         }

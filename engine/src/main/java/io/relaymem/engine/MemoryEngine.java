@@ -6,6 +6,7 @@ import io.relaymem.api.HashSlots;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
+import io.relaymem.engine.move.SlotTable;
 import io.relaymem.engine.quota.NamespaceUsage;
 import io.relaymem.engine.quota.QuotaChange;
 import io.relaymem.engine.quota.QuotaTable;
@@ -16,6 +17,7 @@ import io.relaymem.engine.snapshot.SnapshotPlanner;
 import io.relaymem.engine.store.EngineState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -188,6 +190,25 @@ public final class MemoryEngine implements AutoCloseable {
                 ? Command.decode(new UnsafeBuffer(stripped), options.dimension())
                 : null;
         return header != null && current.getState().containsRequestId(header) ? stripped : command;
+    }
+
+    /** Returns the slots and moves as of the last submitted entry. Any thread may call this. */
+    public SlotTable getSlotTable() {
+        return getState().getSlots().getTable();
+    }
+
+    /** Estimates the logical size of the memories in {@code slots}. Any thread may call this. */
+    public long estimateSlotBytes(BitSet slots) {
+        return getState().sumStores(memories -> memories.getSlotTotals().sumBytes(slots));
+    }
+
+    /** Returns whether request ids of release 0.1.0 exist, which cannot move with a slot. */
+    public boolean hasRequestIdsWithoutSlot() {
+        return getState().getRequestIds().hasVersion2Ids();
+    }
+
+    public SlotReader openSlotReader(BitSet slots) {
+        return new SlotReader(partitions, slots);
     }
 
     /** Returns the settings in force. */

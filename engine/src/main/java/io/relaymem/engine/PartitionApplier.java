@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,6 +128,18 @@ final class PartitionApplier {
                 memories.signalGarbage();
             }
             return true;
+        } finally {
+            writerPermit.release();
+        }
+    }
+
+    /** Runs {@code step} as the writer. Returns null if the partition has another writer or an unfinished write. */
+    <T> @Nullable T tryRunBetweenEntries(Supplier<T> step) {
+        if (!isAvailable() || !writerPermit.tryAcquire()) {
+            return null;
+        }
+        try {
+            return longTask == null ? step.get() : null;
         } finally {
             writerPermit.release();
         }

@@ -145,6 +145,7 @@ final class RecallExecutor {
             requireOpen(memories);
             view.setWallOffsetMs(state.getWallOffset().getOffsetMs());
             long index = partitions.getApplier(memories.getPartition()).getAppliedIndex(slot);
+            state.getSlots().getTable().requireServed(request, slot, index);
             requireMinIndex(index, ListCursor.computeMinIndex(request));
             long namespace = memories.findUnexpiredNamespace(request.namespace(), nameHash);
             if (shard.isIncomplete(namespace) || (isInline && isExpensive(memories, namespace, request))) {

@@ -32,6 +32,12 @@ final class UsageBound {
         return reservedBytes <= computeFreeBytes(settings) && resultCount <= settings.maxRequestIdCount();
     }
 
+    /** Counts a pending move task, which no limit refuses. */
+    void reserveGrowth(MoveTask task) {
+        reservedBytes += task.getMaxGrowthBytes();
+        resultCount += task.getCommandLength();
+    }
+
     /** Returns whether the pending writes have reserved over half of the free memory. */
     boolean isMostlyReserved(Settings settings) {
         return reservedBytes > MIN_RESERVABLE_BYTES && 2 * reservedBytes > computeFreeBytes(settings);
@@ -44,6 +50,9 @@ final class UsageBound {
         if (task instanceof WriteTask write) {
             reservedBytes -= computeMaxGrowthBytes(write);
             resultCount--;
+        } else if (task instanceof MoveTask move) {
+            reservedBytes -= move.getMaxGrowthBytes();
+            resultCount -= move.getCommandLength();
         }
     }
 

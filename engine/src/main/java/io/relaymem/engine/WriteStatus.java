@@ -27,7 +27,9 @@ public enum WriteStatus {
     METADATA_TOO_LARGE,
     /** From cluster version 2, like the next. The count is the length of the quota's prefix. */
     QUOTA_EXCEEDED,
-    TOTAL_QUOTA_EXCEEDED;
+    TOTAL_QUOTA_EXCEEDED,
+    /** From cluster version 2. The cluster does not own the slot at this index. */
+    WRONG_CLUSTER;
 
     /** A correct cluster clock evicts no UUIDv7 that is younger. */
     private static final int MIN_EVICTED_AGE_SECONDS = 300;
@@ -94,6 +96,8 @@ public enum WriteStatus {
                         describePosition(request, count) + "the metadata after metadata_patch",
                         Limits.MAX_METADATA_BYTES,
                         "bytes");
+            case WRONG_CLUSTER ->
+                new RequestException(ErrorCode.WRONG_CLUSTER, "this cluster does not own the namespace's slot");
             case INVALID_COMMAND ->
                 new RequestException(
                         ErrorCode.INVALID_ARGUMENT,

@@ -39,9 +39,12 @@ final class WriteTask extends ApplyTask {
     private final long epoch;
     private final UnsafeBuffer encodedCommand;
     private final @Nullable Consumer<ApplyResult> callback;
+    /** Whether the cluster owns the slot at this index. */
+    boolean isSlotOwned = true;
+
     private boolean isDecoded;
 
-    /** Null if the entry is malformed, and once the task is finished. */
+    /** Null if the entry is malformed or its slot is not owned, and once the task is finished. */
     private @Nullable PreparedCommand preparedCommand;
 
     private @Nullable Transaction transaction;
@@ -83,7 +86,7 @@ final class WriteTask extends ApplyTask {
     void prepare(EngineState state, WritePrefetch prefetch) {
         Command command = Command.decode(encodedCommand, slot, state.getDimension());
         isDecoded = true;
-        if (command != null) {
+        if (command != null && isSlotOwned) {
             preparedCommand = PreparedCommand.of(state, command, timestampMs);
             prefetch.addChange(preparedCommand);
         }
@@ -111,7 +114,7 @@ final class WriteTask extends ApplyTask {
         PreparedCommand prepared = preparedCommand;
         if (prepared == null) {
             // The entry is committed, so an exception would stop every replica, also after each restart.
-            result = createResult(WriteStatus.INVALID_COMMAND, 0);
+            result = createResult(isSlotOwned ? WriteStatus.INVALID_COMMAND : WriteStatus.WRONG_CLUSTER, 0);
             return true;
         }
         boolean isLarge = isLarge();

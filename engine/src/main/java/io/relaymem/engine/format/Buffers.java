@@ -18,6 +18,13 @@ public final class Buffers {
         return ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
     }
 
+    /** Returns a view of {@code source}, which wraps a range of a {@link ByteBuffer}. */
+    public static ByteBuffer toByteBuffer(UnsafeBuffer source) {
+        ByteBuffer whole = source.byteBuffer();
+        int offset = source.wrapAdjustment() - (whole.hasArray() ? whole.arrayOffset() : 0);
+        return whole.duplicate().clear().slice(offset, source.capacity());
+    }
+
     static byte[] copyRange(UnsafeBuffer source, int offset, int length) {
         byte[] bytes = new byte[length];
         source.getBytes(offset, bytes);

@@ -38,6 +38,9 @@ public record Command(
     /** The version that this build writes, and the highest that it applies. */
     public static final byte FORMAT_VERSION = 4;
 
+    /** The first byte of a slot move's command, which has none of this class's fields. */
+    public static final byte MOVE_MARKER = (byte) 0x80;
+
     /** The request-id table stores a batch's count in 10 bits. */
     private static final int MAX_MUTATION_COUNT = 1_023;
 
@@ -131,7 +134,9 @@ public record Command(
 
     /** Returns the {@link #requestTimeMs} of an encoded command. */
     public static long readRequestTimeMs(UnsafeBuffer input) {
-        return input.capacity() < HEADER_BYTES ? NO_REQUEST_TIME : input.getLong(REQUEST_TIME);
+        return input.capacity() < HEADER_BYTES || input.getByte(0) == MOVE_MARKER
+                ? NO_REQUEST_TIME
+                : input.getLong(REQUEST_TIME);
     }
 
     /** Returns whether a mutation of an encoded command has a TTL, or given times, which can include an expiry time. */
@@ -198,7 +203,7 @@ public record Command(
 
     /** Reads only the headers, and accepts a malformed command. */
     private static int countMutations(byte[] command, Mutation.HeaderPredicate condition) {
-        if (command.length < HEADER_BYTES) {
+        if (command.length < HEADER_BYTES || command[0] == MOVE_MARKER) {
             return 0;
         }
         UnsafeBuffer input = new UnsafeBuffer(command);

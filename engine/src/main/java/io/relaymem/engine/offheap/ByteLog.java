@@ -153,6 +153,13 @@ public final class ByteLog {
         return ranges;
     }
 
+    /** Returns the contiguous entries from {@code offset} on, which is that of an entry. They are valid until the next change. */
+    public Range findRange(long offset) {
+        Page page = pages.get(findPageIndex(offset));
+        int start = (int) (offset - page.offset);
+        return new Range(offset, page.address + start, page.length - start);
+    }
+
     public void unpinRanges() {
         pinned = false;
         freeDiscardedPages(2 * MAX_PAGE_BYTES);

@@ -1,6 +1,7 @@
 package io.relaymem.engine.query;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.move.SlotTable;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
 import java.util.List;
@@ -11,6 +12,7 @@ public final class NamespaceListing implements AutoCloseable {
     private final NamespacePage page;
     private final List<NamespaceScan> scans;
     private final long index;
+    private final SlotTable slots;
     private int partition;
 
     /** {@code openCheck} throws if a store must not be read. */
@@ -21,6 +23,8 @@ public final class NamespaceListing implements AutoCloseable {
                 .toList();
         index = state.getAppliedIndex();
         scans.forEach(scan -> scan.selectIndex(index));
+        slots = state.getSlots().getTable();
+        page.setSlotFilter(slots::isOwned);
     }
 
     public long getIndex() {
@@ -33,6 +37,7 @@ public final class NamespaceListing implements AutoCloseable {
 
     /** Reads some names, and returns whether the listing is complete. */
     public boolean runStep() {
+        slots.requireSettled(index);
         return scans.get(partition).runStep() && ++partition == scans.size();
     }
 

@@ -84,6 +84,15 @@ public final class Quotas implements SummarySection {
         return check != null && storesContent(encodedCommand) ? check : null;
     }
 
+    /** Counts submitted changes of any namespaces, which no quota refuses. */
+    public void reserveGrowthOfAll(long maxGrowthBytes) {
+        for (QuotaTable.Row row : table.listRows()) {
+            if (row.total() != null) {
+                row.total().reserveBytes(maxGrowthBytes);
+            }
+        }
+    }
+
     /**
      * Returns why {@code name} must not grow by {@code growthBytes}, or null. A write that adds nothing is always allowed.
      *

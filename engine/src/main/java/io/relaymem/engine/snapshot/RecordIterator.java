@@ -5,6 +5,7 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.Pin;
+import io.relaymem.engine.store.RecordKey;
 import io.relaymem.engine.store.VersionIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparator;
@@ -21,17 +22,17 @@ final class RecordIterator {
     private static final LongComparator ORDER = MemoryRecord::compareVersionOrder;
 
     private final Pin pin;
-    private final long baseIndex;
+    private final RecordKey firstKey;
     private final LongArrayList batch = new LongArrayList();
     private final LongHeapPriorityQueue removedRecords = new LongHeapPriorityQueue(ORDER);
     private int batchPosition;
     private int knownRemovalCount;
     private boolean isLastBatch;
 
-    /** Iterates over the versions above {@code baseIndex}. */
+    /** Iterates over the records that a snapshot at {@code baseIndex} lacks. */
     RecordIterator(Pin pin, long baseIndex) {
         this.pin = pin;
-        this.baseIndex = baseIndex;
+        this.firstKey = pin.getFirstKeyAfter(baseIndex);
     }
 
     /** Returns the next record, or null after the last. */
@@ -73,9 +74,7 @@ final class RecordIterator {
         knownRemovalCount += removals.length;
         for (long record : removals) {
             // A record up to lastFetched was in an earlier batch before the writer removed it.
-            if (lastFetched == NULL
-                    ? MemoryRecord.getVersion(record) > baseIndex
-                    : ORDER.compare(record, lastFetched) > 0) {
+            if (lastFetched == NULL ? !firstKey.follows(record) : ORDER.compare(record, lastFetched) > 0) {
                 removedRecords.enqueue(record);
             }
         }
@@ -83,16 +82,16 @@ final class RecordIterator {
 
     private void copyRecordsAfter(long lastFetched) {
         long namespace = pin.getNamespace();
-        long lastPosition = VersionIndex.findLastPositionUpTo(namespace, pin.getIndex());
+        long lastPosition = pin.getEndKey().findPreviousPosition(namespace);
         long position = lastFetched == NULL
-                ? VersionIndex.findLastPositionUpTo(namespace, baseIndex)
+                ? firstKey.findPreviousPosition(namespace)
                 : VersionIndex.findPositionAtOrBefore(namespace, lastFetched);
         batch.clear();
         batchPosition = 0;
-        while (position != lastPosition && batch.size() < BATCH_SIZE) {
+        while (position < lastPosition && batch.size() < BATCH_SIZE) {
             position = VersionIndex.getNextPosition(namespace, position);
             batch.add(VersionIndex.getRecord(namespace, position));
         }
-        isLastBatch = position == lastPosition;
+        isLastBatch = position >= lastPosition;
     }
 }

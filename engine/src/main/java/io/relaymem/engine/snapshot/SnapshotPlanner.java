@@ -83,6 +83,7 @@ public final class SnapshotPlanner {
         if (openStream.getStatus() == SnapshotStream.Status.COMMITTED) {
             memories.getDeletions()
                     .discardBefore(openStream.getManifest().deletionOffsets().get(partition));
+            memories.commitCapture();
         }
         memories.endCapture();
         memories.getDeletions().unpinRanges();

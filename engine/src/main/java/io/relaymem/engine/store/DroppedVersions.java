@@ -28,6 +28,11 @@ public final class DroppedVersions {
         baseIndex = index;
     }
 
+    /** Records that another cluster applied writes up to {@code index} to memories of this partition. */
+    public synchronized void raiseBaseIndex(long index) {
+        baseIndex = Math.max(baseIndex, index);
+    }
+
     /**
      * Returns, by {@link MemoryStore#computeMemoryKey}, the highest version up to {@code index} that a later write has
      * dropped. Returns null if the buffer may lack such a version.

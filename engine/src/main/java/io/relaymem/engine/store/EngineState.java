@@ -7,6 +7,7 @@ import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.keyword.KeywordIndexes;
+import io.relaymem.engine.move.SlotTableSection;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.SharedChunks;
 import io.relaymem.engine.quota.Quotas;
@@ -32,6 +33,7 @@ public final class EngineState implements AutoCloseable {
     private final SummarySections sections = new SummarySections();
     private final WallOffset wallOffset = new WallOffset();
     private final Quotas quotas = new Quotas(this);
+    private final SlotTableSection slots = new SlotTableSection();
     private final AtomicLong appliedIndex = new AtomicLong();
     private final PartitionSignals signals = new PartitionSignals();
     private final KeywordIndexes keywordIndexes =
@@ -52,6 +54,7 @@ public final class EngineState implements AutoCloseable {
                 .toList();
         sections.addSection(SummarySection.Id.CLOCK, wallOffset);
         sections.addSection(SummarySection.Id.QUOTAS, quotas);
+        sections.addSection(SummarySection.Id.SLOTS, slots);
         this.requestIds = new RequestIdTable(this::createAllocator, tableHasher.hashLongToLong(0));
         sections.addSection(SummarySection.Id.REQUEST_IDS, requestIds);
     }
@@ -154,6 +157,10 @@ public final class EngineState implements AutoCloseable {
 
     public Quotas getQuotas() {
         return quotas;
+    }
+
+    public SlotTableSection getSlots() {
+        return slots;
     }
 
     public WallOffset getWallOffset() {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 
 /**
  * For each hash slot, a bounded number of time intervals that cover the times of its evicted UUIDv7 request ids. An
@@ -56,6 +57,24 @@ final class EvictedIntervals {
         }
         if (intervals.size() > MAX_INTERVALS_PER_SLOT) {
             mergeWithPrevious(slot, intervals, selectGapToClose(intervals, wallClockMs));
+        }
+    }
+
+    /** Covers an interval from {@link #visitIntervals} of another cluster. */
+    void addInterval(int slot, long interval, long wallClockMs) {
+        addTime(slot, getFirstSecond(interval) * MS_PER_SECOND, 0, wallClockMs);
+        addTime(slot, getLastSecond(interval) * MS_PER_SECOND, 0, wallClockMs);
+        LongArrayList intervals = intervalsBySlot.get(slot);
+        int firstIndex = findFloorIndex(intervals, getFirstSecond(interval));
+        for (int index = findFloorIndex(intervals, getLastSecond(interval)); index > firstIndex; index--) {
+            mergeWithPrevious(slot, intervals, index);
+        }
+    }
+
+    void visitIntervals(int slot, LongConsumer visitor) {
+        LongArrayList intervals = intervalsBySlot.get(slot);
+        if (intervals != null) {
+            intervals.forEach(visitor);
         }
     }
 

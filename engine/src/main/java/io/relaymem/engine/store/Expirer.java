@@ -77,7 +77,10 @@ public final class Expirer {
         if (schedule.getNextExpiryMs() > timestampMs && store.getExpiredRecordCount() == 0) {
             return;
         }
-        long namespace = command.findNamespace();
+        expireNamespace(command.findNamespace(), timestampMs);
+    }
+
+    void expireNamespace(long namespace, long timestampMs) {
         long header = namespace == NULL ? NULL : Namespace.getExpiryHeader(namespace);
         if (header == NULL || ExpiryHeader.getFirstExpiryMs(header) > timestampMs) {
             return;

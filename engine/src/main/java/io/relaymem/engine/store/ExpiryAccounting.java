@@ -2,7 +2,6 @@ package io.relaymem.engine.store;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
-import io.relaymem.api.HashSlots;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.quota.Quotas;
 
@@ -29,7 +28,7 @@ record ExpiryAccounting(Allocator allocator, ExpiryTree trees, SlotSchedule sche
     /** Adds a record with an expiry time. */
     void addRecord(long namespace, long record, Totals totals, SlotTimes times) {
         if (Namespace.getExpiryHeader(namespace) == NULL) {
-            int slot = HashSlots.computeSlot(Namespace.copyName(namespace));
+            int slot = Namespace.getSlot(namespace);
             Namespace.setExpiryHeader(namespace, ExpiryHeader.create(allocator, slot, schedule.getSharedGroup(slot)));
         }
         long header = Namespace.getExpiryHeader(namespace);

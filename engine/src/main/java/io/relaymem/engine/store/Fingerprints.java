@@ -90,7 +90,7 @@ final class Fingerprints {
         return isMarker(fingerprint) ? fingerprint | Long.MIN_VALUE : fingerprint;
     }
 
-    private static boolean isMarker(long value) {
+    static boolean isMarker(long value) {
         return value >>> Integer.SIZE == 0;
     }
 }

@@ -149,6 +149,13 @@ public final class MemoryRecord {
         return hasExpiry(record) ? getLong(getBodyEnd(record)) : NO_EXPIRY;
     }
 
+    /** Adds {@code shiftMs} to any expiry time of a record that has not entered a namespace. */
+    static void shiftExpiry(long record, long shiftMs) {
+        if (hasExpiry(record)) {
+            putLong(getBodyEnd(record), getExpiresAtMs(record) + shiftMs);
+        }
+    }
+
     public static long getIdAddress(long record) {
         return record + ID;
     }

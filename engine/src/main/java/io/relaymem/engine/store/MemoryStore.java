@@ -9,6 +9,7 @@ import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteLog;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ public final class MemoryStore {
     private final ExpiredRecords expiredRecords;
     private final ByteLog deletions;
     private final DroppedVersions droppedVersions = new DroppedVersions();
+    private final SlotTotals slotTotals;
+    private final ImportedRecords importedRecords = new ImportedRecords();
+    private final AtomicReference<@Nullable ChangeListener> changeListener = new AtomicReference<>();
 
     /** By the position of a slot in the partition, the logical size of its largest record since the state was loaded. */
     private final AtomicIntegerArray maxRecordBytes =
@@ -71,6 +75,7 @@ public final class MemoryStore {
         this.expirer = new Expirer(this, expiryAccounting);
         this.expiredRecords = new ExpiredRecords(this, expiryAccounting.schedule());
         this.deletions = new ByteLog(indexAllocator);
+        this.slotTotals = new SlotTotals(partition);
     }
 
     /** Returns an upper bound of the logical size of each memory in {@code slot}. Any thread may call this. */
@@ -107,6 +112,26 @@ public final class MemoryStore {
         if (version != VersionHistory.ABSENT) {
             droppedVersions.addVersion(computeMemoryKey(namespace, idHash), version, MemoryRecord.getVersion(record));
         }
+    }
+
+    public SlotTotals getSlotTotals() {
+        return slotTotals;
+    }
+
+    /** Returns the holder of the one listener, which the writer sets and any thread may clear. */
+    public AtomicReference<@Nullable ChangeListener> getChangeListener() {
+        return changeListener;
+    }
+
+    /** Precedes the {@link #putRecord} of records from {@code firstKey} on whose versions are below the applied index. */
+    void prepareImport(long namespace, RecordKey firstKey) {
+        prepareChange(namespace);
+        namespaces.getShardOf(namespace).getPins(namespace).forEach(pin -> pin.excludeFrom(firstKey));
+        importedRecords.addKey(namespace, firstKey);
+    }
+
+    ImportedRecords getImportedRecords() {
+        return importedRecords;
     }
 
     public NamespaceTable getNamespaces() {
@@ -272,6 +297,7 @@ public final class MemoryStore {
     public long createNamespace(byte[] name) {
         long namespace = namespaces.addNamespace(name, captureId);
         namespaces.getChanges().publishChange(namespace, /* isCreation= */ true);
+        notifyReset(namespace);
         addTotals(namespace, Totals.ofName(namespace));
         return namespace;
     }
@@ -297,6 +323,10 @@ public final class MemoryStore {
     public void deleteRecord(long namespace, long record, long idHash) {
         logDeletion(namespace, MemoryRecord.getIdAddress(record), MemoryRecord.getIdLength(record));
         prepareChange(namespace);
+        ChangeListener listener = changeListener.get();
+        if (listener != null) {
+            listener.onRecordDeleted(namespace, record);
+        }
         removeRecord(namespace, record, idHash);
     }
 
@@ -364,8 +394,14 @@ public final class MemoryStore {
 
     /** Captures the current state, which is that of {@code index}, in constant time. One capture can be open at a time. */
     public StoreCapture beginCapture(long index) {
+        importedRecords.beginCapture();
         capture = new StoreCapture(this, ++captureId, index);
         return capture;
+    }
+
+    /** Records that a committed snapshot holds the captured state. */
+    public void commitCapture() {
+        importedRecords.commitCapture();
     }
 
     /** Ends the capture, whose reader must have stopped. */
@@ -429,6 +465,11 @@ public final class MemoryStore {
         indexes.addRecord(namespace, record, idHash);
         Totals totals = Totals.ofRecord(record, Namespace.getDigest(namespace) - previousDigest);
         addTotals(namespace, totals);
+        slotTotals.addRecord(namespace, record, totals);
+        ChangeListener listener = changeListener.get();
+        if (listener != null) {
+            listener.onRecordAdded(namespace, record);
+        }
         insertedBytes += totals.logicalBytes();
         if (MemoryRecord.hasExpiry(record)) {
             expiringCount++;
@@ -442,6 +483,7 @@ public final class MemoryStore {
         indexes.removeRecord(namespace, record, idHash);
         Totals change = Totals.ofRecord(record, previousDigest - Namespace.getDigest(namespace))
                 .negate();
+        slotTotals.addRecord(namespace, record, change);
         if (isExpired) {
             expiredRecordCount--;
         } else {
@@ -460,6 +502,9 @@ public final class MemoryStore {
 
     private void dropNamespace(long namespace) {
         prepareChange(namespace);
+        notifyReset(namespace);
+        slotTotals.removeNamespace(namespace);
+        importedRecords.removeNamespace(namespace);
         namespaces.removeNamespace(namespace);
         Namespace.markDropped(namespace);
         indexes.keywords().removeNamespace(namespace);
@@ -473,6 +518,13 @@ public final class MemoryStore {
         addTotals(namespace, expired.minus(Totals.ofNamespace(namespace)));
         if (namespaces.getShardOf(namespace).getPins(namespace).isEmpty()) {
             reclaimer.addNamespace(namespace);
+        }
+    }
+
+    private void notifyReset(long namespace) {
+        ChangeListener listener = changeListener.get();
+        if (listener != null) {
+            listener.onNamespaceReset(namespace);
         }
     }
 

@@ -12,6 +12,7 @@ import static io.relaymem.engine.offheap.NativeMemory.putLong;
 import static io.relaymem.engine.offheap.NativeMemory.putShort;
 import static io.relaymem.engine.offheap.NativeMemory.readBytes;
 
+import io.relaymem.api.HashSlots;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.HashIndex;
@@ -35,7 +36,8 @@ public final class Namespace {
     private static final int SHARD_INDEX = MAX_RECORD_BYTES + Integer.BYTES;
     private static final int DROPPED = SHARD_INDEX + 1;
 
-    static final int NAME_LENGTH = DROPPED + 1;
+    private static final int SLOT = DROPPED + 1;
+    static final int NAME_LENGTH = SLOT + Short.BYTES;
     static final int NAME = NAME_LENGTH + Short.BYTES;
 
     private Namespace() {}
@@ -46,6 +48,7 @@ public final class Namespace {
         putLong(namespace + LOGICAL_BYTES, name.length);
         setCaptureId(namespace, captureId);
         putByte(namespace + SHARD_INDEX, shardIndex);
+        putShort(namespace + SLOT, HashSlots.computeSlot(name));
         putShort(namespace + NAME_LENGTH, name.length);
         copyFromArray(name, 0, namespace + NAME, name.length);
         return namespace;
@@ -170,7 +173,11 @@ public final class Namespace {
         return isLargest;
     }
 
-    static int getShardIndex(long namespace) {
+    public static int getSlot(long namespace) {
+        return getUnsignedShort(namespace + SLOT);
+    }
+
+    public static int getShardIndex(long namespace) {
         return getUnsignedByte(namespace + SHARD_INDEX);
     }
 

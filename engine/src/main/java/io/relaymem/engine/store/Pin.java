@@ -1,6 +1,7 @@
 package io.relaymem.engine.store;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a namespace's state at one index readable while its reader does not hold the shard's lock. That state consists
@@ -13,6 +14,11 @@ public final class Pin {
     private final long index;
     private final long expiryTimeMs;
     private final LongArrayList removedRecords = new LongArrayList();
+
+    /** The first record that a slot move added after the index, although its version is lower. The shard's lock guards it. */
+    private @Nullable RecordKey endKey;
+
+    private @Nullable RecordKey firstImportedKey;
 
     Pin(Shard shard, long namespace, long index, long expiryTimeMs) {
         this.shard = shard;
@@ -43,8 +49,30 @@ public final class Pin {
         return removedRecords;
     }
 
+    /** Returns the key that follows the pinned records. It requires the shard's lock. */
+    public RecordKey getEndKey() {
+        return endKey == null ? RecordKey.after(index) : endKey;
+    }
+
+    /** Returns the key of the first record that a snapshot at {@code baseIndex} lacks. Only for the pin of a capture. */
+    public RecordKey getFirstKeyAfter(long baseIndex) {
+        return firstImportedKey != null && firstImportedKey.version() <= baseIndex
+                ? firstImportedKey
+                : RecordKey.after(baseIndex);
+    }
+
+    void setFirstImportedKey(@Nullable RecordKey key) {
+        firstImportedKey = key;
+    }
+
+    void excludeFrom(RecordKey key) {
+        if (endKey == null && key.version() <= index) {
+            endKey = key;
+        }
+    }
+
     void retainIfVisible(long record) {
-        if (MemoryRecord.getVersion(record) <= index) {
+        if (MemoryRecord.getVersion(record) <= index && (endKey == null || endKey.follows(record))) {
             MemoryRecord.retain(record);
             removedRecords.add(record);
         }

@@ -78,6 +78,34 @@ final class RequestIdPartition {
         return results;
     }
 
+    EvictedUuids getEvictedUuids() {
+        return evictedUuids;
+    }
+
+    EvictedIntervals getIntervals() {
+        return evictedUuids.getIntervals();
+    }
+
+    Fingerprints getFingerprints() {
+        return fingerprints;
+    }
+
+    /** Returns whether the id of the result at {@code entry} is a UUIDv7, and so will leave no fingerprint. */
+    boolean hasRequestTime(long entry) {
+        return EvictedIntervals.canRepresent(layout.getRequestTimeMs(entry));
+    }
+
+    /** Runs {@code change}, which adds ids to the logs directly. */
+    void changeIds(Runnable change) {
+        lock.lockWrite();
+        try {
+            change.run();
+        } finally {
+            lock.unlockWrite();
+        }
+        updateOldestTimestamp();
+    }
+
     long getFingerprintCount() {
         return fingerprintCount;
     }

@@ -96,6 +96,11 @@ public final class RequestIdTable implements SummarySection {
         return version2Ids;
     }
 
+    /** Returns whether release 0.1.0 has stored request ids here, which belong to no slot. */
+    public boolean hasVersion2Ids() {
+        return partitions[0].getResults().getEntries().getTailOffset() > 0;
+    }
+
     public long getResultCount() {
         return sumPartitions(partition -> partition.getResults().getEntryCount());
     }
@@ -279,6 +284,10 @@ public final class RequestIdTable implements SummarySection {
 
     boolean hasGarbage(int partition) {
         return partitions[1 + partition].hasGarbage();
+    }
+
+    RequestIdPartition getPartition(int partition) {
+        return partitions[1 + partition];
     }
 
     RequestIdPartition getSlotPartition(Command command) {

@@ -49,7 +49,9 @@ public final class StoreCapture {
     void pinIfNeeded(long namespace) {
         if (Namespace.getCaptureId(namespace) != captureId) {
             Namespace.setCaptureId(namespace, captureId);
-            pendingPins.add(store.pinNamespace(namespace, index, slotTimes));
+            Pin pin = store.pinNamespace(namespace, index, slotTimes);
+            pin.setFirstImportedKey(store.getImportedRecords().findCapturedKey(namespace));
+            pendingPins.add(pin);
         }
     }
 

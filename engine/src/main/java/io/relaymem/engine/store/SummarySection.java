@@ -8,7 +8,8 @@ public interface SummarySection {
     enum Id {
         REQUEST_IDS,
         CLOCK,
-        QUOTAS
+        QUOTAS,
+        SLOTS
     }
 
     /** A section without bytes is omitted, as the snapshots of cluster version 1 require of later sections. */

@@ -1,0 +1,326 @@
+package io.relaymem.engine;
+
+import static io.relaymem.engine.Requests.createRemember;
+import static io.relaymem.engine.Requests.createWrite;
+import static io.relaymem.engine.Requests.toBytes;
+import static io.relaymem.engine.Requests.toText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.relaymem.api.ErrorCode;
+import io.relaymem.api.HashSlots;
+import io.relaymem.api.Operation;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.api.RequestException;
+import io.relaymem.api.RequestIds;
+import io.relaymem.api.WriteRequest;
+import io.relaymem.engine.copy.ExportInterruptedException;
+import io.relaymem.engine.copy.ExportedChunk;
+import io.relaymem.engine.format.Buffers;
+import io.relaymem.engine.move.EntryPosition;
+import io.relaymem.engine.move.InheritedIndexes;
+import io.relaymem.engine.move.Move;
+import io.relaymem.engine.move.MoveCodec;
+import io.relaymem.engine.move.MoveCommand;
+import io.relaymem.engine.move.MoveStatus;
+import io.relaymem.engine.store.EngineState;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Copies slots from one engine to the two replicas of another cluster, without consensus. */
+class SlotCopyTest {
+    private static final int DIMENSION = 4;
+    private static final long RETENTION_MS = 3_000;
+
+    private final BitSet slots = new BitSet();
+    private final Move move = new Move(7, 1, "c1", "c2", slots);
+    private final EngineDriver source = createDriver(1);
+    private final EngineDriver target = createDriver(2);
+    private final EngineDriver targetReplica = createDriver(3);
+    private final SlotReader reader = source.engine.openSlotReader(slots);
+    private final List<Long> chunkCounts = new ArrayList<>(Collections.nCopies(EngineState.PARTITION_COUNT, 0L));
+    private final List<WriteRequest> writes = new ArrayList<>();
+    private final List<ApplyResult> results = new ArrayList<>();
+    private SnapshotCopy committedSnapshot;
+    private SnapshotCopy openSnapshot;
+    private long openSnapshotDigest;
+
+    static IntStream listSeeds() {
+        return IntStream.rangeClosed(1, Integer.getInteger("slots.seeds", 12));
+    }
+
+    @AfterEach
+    void closeEngines() {
+        reader.close();
+        List.of(source, target, targetReplica).forEach(EngineDriver::close);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void copyUnderWritesEqualsTheSourceAndAnswersItsRetries(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        RequestGenerator generator = new RequestGenerator(random, DIMENSION, seed % 2 == 0 ? 6 : 60, 40);
+        if (seed % 3 == 0) {
+            generator.enableMassExpiry();
+        } else if (seed % 4 == 1) {
+            generator.useOnePartition();
+        }
+        slots.set(0, seed % 5 == 0 ? HashSlots.SLOT_COUNT : 11_000);
+        IntStream.range(0, 500).forEach(_ -> applyRandomWrite(generator, random));
+        beginMove();
+        for (int step = 0; step < 1_500; step++) {
+            applyRandomWrite(generator, random);
+            copyChunk(random.nextInt(3) == 0 ? 0 : random.nextInt(EngineState.PARTITION_COUNT), random.nextInt(3_000));
+            continueSnapshot(random);
+        }
+        expireDueSlots(source);
+        Map<String, List<StoredMemory>> expected = readNamespaces(source);
+        expected.keySet().removeIf(name -> !slots.get(HashSlots.computeSlot(toBytes(name))));
+
+        finishMove();
+
+        assertThat(readNamespaces(target)).isEqualTo(expected);
+        assertThat(targetReplica.engine.getDigest()).isEqualTo(target.engine.getDigest());
+        for (int i = 0; i < writes.size(); i++) {
+            if (slots.get(HashSlots.computeSlot(writes.get(i).namespace()))) {
+                assertRetryIsNotApplied(writes.get(i), results.get(i));
+            }
+        }
+    }
+
+    @Test
+    void sealedSlotRefusesWritesAndRecallsWithoutRecordingTheRequestId() {
+        slots.set(HashSlots.computeSlot(toBytes("moving")));
+        source.applyOperations("moving", createRemember("a", "text", null));
+        beginMove();
+        WriteRequest write = createWrite("moving", "r1", createRemember("b", "text", null));
+
+        applyAtSource(new MoveCommand.Seal(move.id()));
+
+        assertThat(source.applyWrite(write).status()).isEqualTo(WriteStatus.WRONG_CLUSTER.getCode());
+        assertThat(source.applyOperations("staying", createRemember("a", "text", null)))
+                .isEqualTo(WriteStatus.OK);
+        assertRecallFails(source, Requests.createGet("moving", "a"), ErrorCode.WRONG_CLUSTER);
+        assertRecallFails(target, Requests.createGet("moving", "a"), ErrorCode.WRONG_CLUSTER);
+        assertRecallFails(source, createListing(), ErrorCode.REPLICA_BEHIND);
+        assertThat(applyAtSource(new MoveCommand.Resume(move.id(), false, 0, "failed")))
+                .isEqualTo(MoveStatus.OUTDATED);
+        assertThat(applyAtSource(new MoveCommand.Resume(move.id(), true, 0, "failed")))
+                .isEqualTo(MoveStatus.OK);
+        assertThat(source.applyWrite(write).status()).isEqualTo(WriteStatus.OK.getCode());
+    }
+
+    @Test
+    void purgeDeletesOnlyTheReleasedSlots() {
+        slots.set(HashSlots.computeSlot(toBytes("moving")));
+        source.applyOperations("moving", createRemember("a", "text", null));
+        source.applyOperations("staying", createRemember("a", "text", null));
+        beginMove();
+        copyUntilComplete();
+        assertThat(target.recall(createListing()).namespaces).isEmpty();
+        finishMove();
+        applyAtSource(new MoveCommand.Release(move.id()));
+        assertThat(source.recall(createListing()).namespaces).containsExactly("staying");
+
+        for (String name : List.of("moving", "staying")) {
+            applyAtSource(new MoveCommand.Purge(
+                    EngineState.computePartition(toBytes(name)), List.of(Buffers.wrap(toBytes(name)))));
+        }
+
+        assertThat(source.engine.getStatistics().memoryCount()).isEqualTo(1);
+        assertThat(source.engine.estimateSlotBytes(slots)).isZero();
+        assertThat(target.engine.estimateSlotBytes(slots)).isPositive();
+        assertThat(source.listAll("staying", 10)).hasSize(1);
+    }
+
+    @Test
+    void copyThatLacksAMemoryFailsTheDigestComparison() {
+        slots.set(HashSlots.computeSlot(toBytes("moving")));
+        int partition = EngineState.computePartition(toBytes("moving"));
+        source.applyOperations("moving", createRemember("a", "text", null));
+        beginMove();
+        ExportedChunk chunk = reader.exportChunk(partition, 0, 1 << 20);
+
+        assertThat(applyAtTarget(
+                        new MoveCommand.Chunk(move.id(), partition, 0, 1, chunk.digest(), Buffers.allocate(0))))
+                .isEqualTo(MoveStatus.DIGEST_MISMATCH);
+    }
+
+    @Test
+    void damagedCommandsAreRefusedWithoutAnException() {
+        slots.set(HashSlots.computeSlot(toBytes("moving")));
+        int partition = EngineState.computePartition(toBytes("moving"));
+        source.applyOperations("moving", createRemember("a", "text", new float[] {1, 2, 3, 4}, "tag"));
+        beginMove();
+        ByteBuffer frames = reader.exportChunk(partition, 0, 1 << 20).frames();
+        SplittableRandom random = new SplittableRandom(1);
+        List<MoveStatus> statuses = new ArrayList<>();
+
+        for (int i = 0; i < 2_000; i++) {
+            long sequence = target.engine
+                    .getSlotTable()
+                    .incoming()
+                    .getFirst()
+                    .chunkCounts()
+                    .get(partition);
+            byte[] command = MoveCodec.encode(new MoveCommand.Chunk(move.id(), partition, sequence, 1, null, frames));
+            command[random.nextInt(2, command.length)] ^= (byte) (1 << random.nextInt(8));
+            statuses.add(MoveStatus.fromCode(target.applyCommand(command).count()));
+        }
+
+        assertThat(statuses).contains(MoveStatus.MALFORMED, MoveStatus.OUTDATED, MoveStatus.OK);
+    }
+
+    @Test
+    void laterExportInterruptsTheEarlierOne() {
+        reader.exportChunk(0, 0, 1);
+        try (SlotReader later = source.engine.openSlotReader(slots)) {
+            later.exportChunk(0, 0, 1);
+
+            assertThatThrownBy(() -> reader.exportChunk(0, 0, 1)).isInstanceOf(ExportInterruptedException.class);
+        }
+    }
+
+    private void assertRetryIsNotApplied(WriteRequest write, ApplyResult first) {
+        long index = target.getNextIndex();
+        ApplyResult retry = target.applyWrite(write);
+        if (WriteStatus.fromCode(first.status()).isStored() && !retry.equals(first)) {
+            assertThat(retry.status())
+                    .as("the retry at %d of %s", index, first)
+                    .isEqualTo(WriteStatus.REQUEST_ID_EXPIRED.getCode());
+        }
+    }
+
+    private static void assertRecallFails(EngineDriver driver, RecallRequest request, ErrorCode expected) {
+        assertThatThrownBy(() -> driver.recall(request))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(expected));
+    }
+
+    private static EngineDriver createDriver(long hashSeed) {
+        // The small table evicts request ids during the copy.
+        EngineOptions options = EngineDriver.createOptions(DIMENSION)
+                .withHashSeed(hashSeed)
+                .withRequestIdRetentionMs(RETENTION_MS)
+                .withMaxRequestIdCount(hashSeed == 1 ? 600 : 100_000);
+        EngineDriver driver = new EngineDriver(options);
+        byte[] settings = options.toSettings().withClusterVersion(2).encode();
+        driver.engine.applySettings(1, Buffers.wrap(settings), 0, settings.length);
+        return driver;
+    }
+
+    private static RecallRequest createListing() {
+        return new RecallRequest.ListNamespaces(new byte[0], 1_000, null, 0);
+    }
+
+    private static Map<String, List<StoredMemory>> readNamespaces(EngineDriver driver) {
+        Map<String, List<StoredMemory>> namespaces = new HashMap<>();
+        driver.recall(createListing()).namespaces.forEach(name -> namespaces.put(name, driver.listAll(name, 1_000)));
+        return namespaces;
+    }
+
+    private static void expireDueSlots(EngineDriver driver) {
+        if (driver.engine.findDueSlots(driver.nowMs).length > 0) {
+            driver.expireDueSlots();
+        }
+    }
+
+    private void applyRandomWrite(RequestGenerator generator, SplittableRandom random) {
+        long nowMs = source.nowMs + random.nextInt(30);
+        List.of(source, target, targetReplica).forEach(driver -> driver.nowMs = nowMs);
+        WriteRequest generated = generator.nextWrite(Map.of());
+        String requestId = random.nextBoolean() ? RequestIds.generateId(nowMs, random) : "id-" + writes.size();
+        writes.add(createWrite(
+                toText(generated.namespace()), requestId, generated.operations().toArray(Operation[]::new)));
+        results.add(source.applyWrite(writes.getLast()));
+        switch (random.nextInt(40)) {
+            case 0 -> expireDueSlots(source);
+            case 1 -> List.of(target, targetReplica).forEach(SlotCopyTest::expireDueSlots);
+            case 2 -> source.freeAllGarbage();
+            case 3 -> targetReplica.freeAllGarbage();
+            default -> {}
+        }
+    }
+
+    /** Snapshots of the target stay open during several chunks, and each must restore the state at its start. */
+    private void continueSnapshot(SplittableRandom random) {
+        if (openSnapshot == null) {
+            openSnapshotDigest = target.engine.getDigest();
+            openSnapshot = new SnapshotCopy(target.engine, committedSnapshot);
+        } else if (random.nextInt(100) == 0) {
+            openSnapshot.snapshot.abort();
+            openSnapshot = null;
+        } else if (openSnapshot.readChunk(random.nextInt(1, 1_000))) {
+            committedSnapshot = openSnapshot;
+            openSnapshot = null;
+            try (EngineDriver restored = createDriver(4)) {
+                committedSnapshot.restoreInto(restored.engine, 4_096);
+                assertThat(restored.engine.getDigest()).isEqualTo(openSnapshotDigest);
+            }
+        }
+    }
+
+    private void beginMove() {
+        BitSet allSlots = new BitSet();
+        allSlots.set(0, HashSlots.SLOT_COUNT);
+        applyAtSource(new MoveCommand.Initialize("c1", allSlots));
+        assertThat(applyAtSource(new MoveCommand.Start(move, 0))).isEqualTo(MoveStatus.OK);
+        List.of(target, targetReplica).forEach(driver -> driver.engine.applyControl(1_000_000));
+        applyAtTarget(new MoveCommand.Initialize("c2", new BitSet()));
+        assertThat(applyAtTarget(new MoveCommand.Begin(move, new EntryPosition(0, 0, source.nowMs), 0, 0)))
+                .isEqualTo(MoveStatus.OK);
+    }
+
+    private void finishMove() {
+        applyAtSource(new MoveCommand.Seal(move.id()));
+        copyUntilComplete();
+        EntryPosition seal = source.engine.getSlotTable().outgoing().seal();
+        assertThat(applyAtTarget(new MoveCommand.Fence(
+                        move,
+                        chunkCounts,
+                        new EntryPosition(seal.epoch() - 1, seal.index(), seal.timestampMs()),
+                        true,
+                        reader.getLatestRequestTimeMs(),
+                        List.of(new MoveCommand.Inheritance(slots, InheritedIndexes.NONE)))))
+                .isEqualTo(MoveStatus.FENCED);
+    }
+
+    private void copyUntilComplete() {
+        for (int partition = 0; partition < EngineState.PARTITION_COUNT; ) {
+            partition += copyChunk(partition, 4_000) ? 1 : 0;
+        }
+    }
+
+    private boolean copyChunk(int partition, int budgetBytes) {
+        ExportedChunk chunk = reader.exportChunk(partition, 0, budgetBytes);
+        long sequence = chunkCounts.set(partition, chunkCounts.get(partition) + 1);
+        assertThat(applyAtTarget(new MoveCommand.Chunk(
+                        move.id(), partition, sequence, chunk.sourceIndex(), chunk.digest(), chunk.frames())))
+                .isEqualTo(MoveStatus.OK);
+        return chunk.digest() != null;
+    }
+
+    private MoveStatus applyAtSource(MoveCommand command) {
+        return MoveStatus.fromCode(
+                source.applyCommand(MoveCodec.encode(command)).count());
+    }
+
+    private MoveStatus applyAtTarget(MoveCommand command) {
+        byte[] encoded = MoveCodec.encode(command);
+        ApplyResult result = target.applyCommand(encoded);
+        assertThat(targetReplica.applyCommand(encoded)).isEqualTo(result);
+        return MoveStatus.fromCode(result.count());
+    }
+}
