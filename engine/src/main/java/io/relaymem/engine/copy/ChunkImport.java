@@ -84,7 +84,8 @@ public final class ChunkImport {
         if (length > image.capacity()) {
             image = Buffers.allocate(2 * length);
         }
-        input.get(image.array(), 0, length);
+        image.clear().put(0, input, input.position(), length);
+        input.position(input.position() + length);
         return image.limit(length);
     }
 

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Builds the frames of one chunk. */
+@SuppressWarnings("ByteBufferBackingArray") // The buffer wraps a whole array.
 final class FrameWriter implements RequestIdExport.Sink {
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
     private static final int INITIAL_BYTES = 4 << 10;

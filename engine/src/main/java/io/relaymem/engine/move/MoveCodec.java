@@ -1,5 +1,6 @@
 package io.relaymem.engine.move;
 
+import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.move.MoveCommand.Abort;
 import io.relaymem.engine.move.MoveCommand.Admit;
@@ -20,9 +21,10 @@ import io.relaymem.engine.store.EngineState;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a {@link MoveCommand} as {@link Command#MOVE_MARKER}, its kind, and its fields. */
+/** Encodes a {@link MoveCommand} as {@link Command#MOVE_MARKER}, its kind, its fields, and a checksum. */
 public final class MoveCodec {
     /** The ordinals are stored in logs. */
     private enum Kind {
@@ -78,7 +80,15 @@ public final class MoveCodec {
             case Fence fence -> encodeFence(fence);
             case Abort(var move) -> beginCommand(Kind.ABORT, move);
         };
-        return output.toArray();
+        byte[] encoded = output.putInt(0).toArray();
+        Buffers.wrap(encoded).putInt(encoded.length - Integer.BYTES, computeChecksum(encoded));
+        return encoded;
+    }
+
+    /** Returns whether a command has arrived from another cluster as it was encoded. A log has checksums of its own. */
+    public static boolean hasValidChecksum(byte[] encoded) {
+        return encoded.length >= Integer.BYTES
+                && Buffers.wrap(encoded).getInt(encoded.length - Integer.BYTES) == computeChecksum(encoded);
     }
 
     /** Returns null if the remaining {@code bytes} are malformed. The result may hold views of them. */
@@ -143,6 +153,12 @@ public final class MoveCodec {
                         input.getList(reader -> new Inheritance(reader.getSlots(), InheritedIndexes.decode(reader))));
             case ABORT -> new Abort(Move.decode(input));
         };
+    }
+
+    private static int computeChecksum(byte[] encoded) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(encoded, 0, encoded.length - Integer.BYTES);
+        return (int) checksum.getValue();
     }
 
     private static int decodePartition(FieldReader input) {

@@ -83,6 +83,8 @@ public final class MoveRules {
             case FinishPurge(long index) -> finishPurge(index);
             case Begin begin -> beginImport(begin);
             case Chunk chunk -> acceptChunk(getTable().findIncoming(chunk.moveId()), chunk);
+            case Abort(var move) when !move.target().equals(clusterName) -> MoveStatus.MALFORMED;
+            case Fence fence when !fence.move().target().equals(clusterName) -> MoveStatus.MALFORMED;
             case Fence fence -> fenceSlots(getTable().findIncoming(fence.move().id()), fence);
             case Abort(var move) -> abortImport(move);
         };

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param historyIndex the number of entries up to this one
  * @param key the namespace hash of a write, or the token of a control entry
- * @param write null unless {@code type} is {@code WRITE}
+ * @param write null unless the entry is a client's write
  * @param expirySlots empty unless {@code type} is {@code EXPIRE}
  * @param digest the engine's digest after the entry
  */

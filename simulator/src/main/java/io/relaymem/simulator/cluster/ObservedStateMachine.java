@@ -9,6 +9,7 @@ import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.format.Command;
 import io.relaymem.server.core.EngineStateMachine;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -33,9 +34,11 @@ record ObservedStateMachine(
             int offset,
             int length,
             @Nullable Consumer<WriteOutcome.Applied> callback) {
-        int commandLength = length - WriteAttempt.TRAILER_BYTES;
-        WriteAttempt attempt = node.getCluster().getWriteAttempt(buffer.getInt(offset + commandLength));
-        Consumer<WriteOutcome.Applied> observer = result -> reportEntry(index, new AppliedEntry.Write(attempt, result));
+        boolean isMove = buffer.get(offset) == Command.MOVE_MARKER;
+        int commandLength = isMove ? length : length - WriteAttempt.TRAILER_BYTES;
+        WriteAttempt attempt = isMove ? null : node.getCluster().getWriteAttempt(buffer.getInt(offset + commandLength));
+        Consumer<WriteOutcome.Applied> observer =
+                result -> reportEntry(index, attempt == null ? null : new AppliedEntry.Write(attempt, result));
         if (sequentialEngine == null) {
             List<WriteOutcome.Applied> results = new ArrayList<>(1);
             engine.submitWrite(epoch, index, timestampMs, buffer, offset, commandLength, results::add);
@@ -45,7 +48,6 @@ record ObservedStateMachine(
         }
         WriteOutcome.Applied expected = EngineStateMachine.toOutcome(
                 sequentialEngine.applyWrite(epoch, index, timestampMs, buffer, offset, commandLength));
-        observer.accept(expected);
         Consumer<WriteOutcome.Applied> check = result -> requireSequentialValue("result", index, result, expected);
         engine.submitWrite(
                 epoch,
@@ -55,6 +57,7 @@ record ObservedStateMachine(
                 offset,
                 commandLength,
                 callback == null ? check : check.andThen(callback));
+        observer.accept(expected);
     }
 
     @Override
@@ -159,6 +162,9 @@ record ObservedStateMachine(
 
     @Override
     public byte[] stripRepeatedCommand(byte[] command) {
+        if (command[0] == Command.MOVE_MARKER) {
+            return engine.stripRepeatedCommand(command);
+        }
         int commandLength = command.length - WriteAttempt.TRAILER_BYTES;
         byte[] stripped = engine.stripRepeatedCommand(Arrays.copyOf(command, commandLength));
         return ByteBuffer.allocate(stripped.length + WriteAttempt.TRAILER_BYTES)

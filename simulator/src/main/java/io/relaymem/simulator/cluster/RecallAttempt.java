@@ -13,6 +13,7 @@ import io.relaymem.server.request.BarrierKeys;
 import io.relaymem.simulator.model.Memory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +95,7 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
 
     @Override
     public boolean namesIndex(LongPredicate condition) {
-        return ListCursor.namesIndex(request, condition);
+        return getNode().getEngine().getSlotTable().namesOwnIndex(request, condition);
     }
 
     @Override
@@ -109,6 +110,10 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
         try {
             served = collector.executeRecall(getNode(), request);
         } catch (RequestException error) {
+            if (isRefusedByMove(error)) {
+                refuse(error.getCode() == ErrorCode.INDEX_LOST ? Refusal.INDEX_LOST : Refusal.REPLICA_BEHIND);
+                return;
+            }
             // Only a listing reaches the engine while an expiry is overdue.
             if (!(request instanceof RecallRequest.ListNamespaces)
                     || request.minIndex() != RecallRequest.LINEARIZABLE
@@ -125,6 +130,12 @@ public final class RecallAttempt extends Attempt<RecallAttempt.Outcome> implemen
     @Override
     public void refuse(Refusal refusal) {
         recordOutcome(new Refused(refusal));
+    }
+
+    private boolean isRefusedByMove(RequestException error) {
+        return getNode().getEngine().getSlotTable().isInitialized()
+                && Set.of(ErrorCode.WRONG_CLUSTER, ErrorCode.REPLICA_BEHIND, ErrorCode.INDEX_LOST)
+                        .contains(error.getCode());
     }
 
     @Override

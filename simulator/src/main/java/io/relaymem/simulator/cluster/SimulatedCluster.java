@@ -35,7 +35,7 @@ public final class SimulatedCluster implements AutoCloseable {
 
     private final ClusterSettings settings;
     private final SeededRandom random;
-    private final EventQueue events = new EventQueue();
+    private final EventQueue events;
     private final Network network;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedNode> machines = new ArrayList<>();
@@ -49,6 +49,12 @@ public final class SimulatedCluster implements AutoCloseable {
     private @Nullable SeededRandom applyRandom;
 
     public SimulatedCluster(ClusterSettings settings, SeededRandom random) {
+        this(settings, random, new EventQueue());
+    }
+
+    /** Creates one of several clusters that share their time. */
+    public SimulatedCluster(ClusterSettings settings, SeededRandom random, EventQueue events) {
+        this.events = events;
         this.settings = settings;
         this.random = random;
         this.network = new Network(

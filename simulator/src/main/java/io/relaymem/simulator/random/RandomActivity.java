@@ -94,6 +94,18 @@ public final class RandomActivity {
 
     /** Runs all nodes for {@code durationNanos} under load, with faults at random times and at protocol steps. */
     public void runTimedFaults(long durationNanos) {
+        startTimedFaults(durationNanos);
+        script.runFor(durationNanos);
+        triggeredFaults.setEnabled(false);
+    }
+
+    /** Ends what {@link #startTimedFaults} has scheduled. */
+    void stopTimedFaults() {
+        triggeredFaults.setEnabled(false);
+        schedule.cancelActions();
+    }
+
+    void startTimedFaults(long durationNanos) {
         cluster.getNodes().forEach(faults::saveDiskImage);
         cluster.getNetwork().setFaults(RandomSettings.drawNetworkFaults(random));
         script.runAll().allowElections();
@@ -107,8 +119,6 @@ public final class RandomActivity {
         schedule.runRepeatedly(durationNanos / random.drawChoice(2, 8, 25), () -> faults.injectFault(drawTarget()));
         schedule.runRepeatedly(durationNanos / 30, () -> cluster.getNetwork().deliverLatePackets(2));
         schedule.runRepeatedly(durationNanos / 6, () -> faults.saveDiskImage(schedule.drawNode()));
-        script.runFor(durationNanos);
-        triggeredFaults.setEnabled(false);
     }
 
     /**
