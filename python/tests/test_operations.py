@@ -287,3 +287,13 @@ def test_prefix_recalls_merge_the_namespaces_of_all_clusters(client, address, na
     assert nearest[2].memory.vector == create_vector(1, 1)
     assert [found.namespace for found in newest] == names[1:17:2]
     assert [found.memory.text for found in client.list_prefix("{" + namespace + "}")] == ["one slot"]
+
+
+def test_query_ranks_by_keywords_and_order_by_time(client, namespace):
+    client.remember(namespace, "m1", "Order ORD-48213 is waiting", vector=create_vector(0, 1), updated_at_ms=2 * 10**12)
+    client.remember(namespace, "m2", "Order ORD-51877 was cancelled", vector=create_vector(1))
+
+    assert list_ids(client.search(namespace, query="waits")) == ["m1"]
+    assert list_ids(client.search(namespace, create_vector(1), query="order ORD-48213")) == ["m1", "m2"]
+    assert list(map(list_ids, client.search_many([(namespace, "cancel"), (namespace, "tea")]))) == [["m2"], []]
+    assert list_ids(client.list_memories(namespace, order="updated_at_ms")) == ["m1", "m2"]

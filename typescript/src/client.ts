@@ -72,12 +72,12 @@ export class Client {
     return (await this.#sendRequest<Recall>("get", request)).memories[0];
   }
 
-  /** Returns one page, highest version first. */
+  /** Returns one page, highest `order` first. */
   listMemories(request: Request<"ListRequest">): Promise<Recall> {
     return this.#sendRequest("list", request);
   }
 
-  /** Returns the `k` best by cosine similarity. */
+  /** Returns the `k` best by the keywords of `query`, by cosine similarity to `vector`, or by both. */
   search(request: Request<"SearchRequest">): Promise<Recall> {
     return this.#sendRequest("search", request);
   }

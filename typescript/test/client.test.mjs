@@ -91,3 +91,13 @@ test("prefix recalls merge the namespaces of all clusters", async () => {
   assert.deepEqual(listNames(await client.listPrefix({ prefix })), names.slice(0, 10));
   assert.deepEqual(listNames(await client.listPrefix({ prefix: `{${prefix}}` })), [`{${prefix}}1`]);
 });
+
+test("a query ranks by keywords, alone or with a vector", async () => {
+  const namespace = randomUUID();
+  await client.remember({ namespace, id: "m1", text: "Order ORD-48213 is waiting", vector: createVector(0, 1) });
+  await client.remember({ namespace, id: "m2", text: "Order ORD-51877 was cancelled", vector: createVector(1) });
+  const searchIds = async (request) => (await client.search({ namespace, ...request })).memories.map(({ id }) => id);
+
+  assert.deepEqual(await searchIds({ query: "waits" }), ["m1"]);
+  assert.deepEqual(await searchIds({ query: "order ORD-48213", vector: createVector(1) }), ["m1", "m2"]);
+});

@@ -38,6 +38,7 @@ const SAMPLES = {
     [],
     ...[1000, 1001].map((count) => createTags(count).map((id) => ({ op: "forget", id }))),
   ],
+  order: ["version", "updated_at_ms", "id"],
   limit: [1, 0, 1000, 1001],
   k: [1, 0, 1000, 1001],
   min_score: [0.5, "0.5"],

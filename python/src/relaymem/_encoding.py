@@ -29,6 +29,8 @@ _KEYWORDS = {
     "min_score": "MINSCORE",
     "limit": "LIMIT",
     "cursor": "CURSOR",
+    "order": "ORDER",
+    "query": "QUERY",
     "k": "K",
     "where": "FILTER",
 }

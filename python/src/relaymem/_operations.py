@@ -1,9 +1,10 @@
 """The public operations as plans. `Client` and `AsyncClient` expose each as a method."""
 
 from collections.abc import Iterable
+from typing import Literal
 
 from ._changes import Change, Forget, Metadata, Tags, Update, Vector
-from ._encoding import encode_batch, encode_change, encode_options
+from ._encoding import Arguments, encode_batch, encode_change, encode_options
 from ._errors import ErrorCode, RequestError
 from ._filters import Filter
 from ._plans import Plan, Request, send_request, send_requests
@@ -128,20 +129,31 @@ def list_memories(
     where: Filter | None = None,
     limit: int = 10,
     cursor: str | None = None,
+    order: Literal["version", "updated_at_ms"] | None = None,
     with_all_fields: bool = False,
     min_index: int | None = None,
 ) -> Plan[Recall]:
-    """Return one page of the memories that have all `tags` and match `where`, highest version first."""
+    """Return one page of the memories that have all `tags` and match `where`, highest `order` first.
+
+    The default order is by version. The order by time has only one page.
+    """
     options = encode_options(
-        tags=tags, where=where, limit=limit, cursor=cursor, with_all_fields=with_all_fields, min_index=min_index
+        tags=tags,
+        where=where,
+        limit=limit,
+        cursor=cursor,
+        order=order,
+        with_all_fields=with_all_fields,
+        min_index=min_index,
     )
     return _send_recall(Request(["MEM.LIST", namespace, *options], allows_probes=min_index is None))
 
 
 def search(
     namespace: str,
-    vector: Vector,
+    vector: Vector | None = None,
     *,
+    query: str | None = None,
     k: int = 10,
     tags: Tags | None = None,
     where: Filter | None = None,
@@ -149,9 +161,15 @@ def search(
     with_all_fields: bool = False,
     min_index: int | None = None,
 ) -> Plan[Recall]:
-    """Return the exact `k` best by cosine similarity among the memories that have all `tags` and match `where`."""
+    """Return the exact `k` best of the memories that have all `tags` and match `where`.
+
+    They are ranked by cosine similarity to `vector`, by the keywords of `query`, or by the fusion of both.
+    """
+    if isinstance(vector, str):
+        raise RequestError(ErrorCode.INVALID_ARGUMENT, "vector cannot be encoded: expected a list, got str; use query=")
     options = encode_options(
         vector=vector,
+        query=query,
         k=k,
         tags=tags,
         where=where,
@@ -173,7 +191,7 @@ def count_memories(
 
 
 def search_many(
-    searches: Iterable[tuple[str, Vector]],
+    searches: Iterable[tuple[str, Vector | str]],
     *,
     k: int = 10,
     tags: Tags | None = None,
@@ -181,12 +199,14 @@ def search_many(
     min_score: float | None = None,
     with_all_fields: bool = False,
 ) -> Plan[list[Recall]]:
-    """Pipeline a `search` for each pair of a namespace and a vector, and return the results in the same order."""
+    """Pipeline a `search` for each pair of a namespace and a vector or a query, and return the results in order."""
     options = encode_options(k=k, tags=tags, where=where, min_score=min_score, with_all_fields=with_all_fields)
-    requests = (
-        Request(["MEM.SEARCH", namespace, *encode_options(vector=vector), *options]) for namespace, vector in searches
-    )
+    requests = (Request(["MEM.SEARCH", namespace, *_encode_target(target), *options]) for namespace, target in searches)
     return send_requests(requests, decode_recall)
+
+
+def _encode_target(target: Vector | str) -> Arguments:
+    return encode_options(query=target) if isinstance(target, str) else encode_options(vector=target)
 
 
 def _write_change(namespace: str, change: Change, request_id: str | None) -> Plan[WriteResult]:

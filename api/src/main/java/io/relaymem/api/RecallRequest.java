@@ -42,6 +42,14 @@ public sealed interface RecallRequest extends Request {
         }
     }
 
+    /** Like {@link ListByTags}, but by the highest {@code updated_at_ms}, ties by id. It has only one page. */
+    record ListByTime(
+            byte[] namespace, List<byte[]> tags, @Nullable Filter filter, int limit, long minIndex, boolean withVector)
+            implements RecallRequest {
+        /** The value of the field {@code order} that selects this recall. */
+        public static final String ORDER = "updated_at_ms";
+    }
+
     /**
      * Recall of the {@code k} best memories for a text, a vector or both.
      *

@@ -17,6 +17,7 @@ public final class Query {
     private enum Kind {
         GET,
         LIST,
+        LIST_BY_TIME,
         SEARCH
     }
 
@@ -61,6 +62,11 @@ public final class Query {
     /** Recalls memories in descending order of version. */
     public static Query list() {
         return new Query(Kind.LIST, "");
+    }
+
+    /** Recalls one page of memories in descending order of {@link Memory#updatedAt}, ties by id. */
+    public static Query listByTime() {
+        return new Query(Kind.LIST_BY_TIME, "");
     }
 
     /** Recalls the memories with the highest cosine similarity to {@code vector}. */
@@ -156,6 +162,7 @@ public final class Query {
         return switch (kind) {
             case GET -> new RecallRequest.Get(namespace, id, minIndex, allFields);
             case LIST -> new RecallRequest.ListByTags(namespace, tags, filter, limit, cursor, minIndex, allFields);
+            case LIST_BY_TIME -> new RecallRequest.ListByTime(namespace, tags, filter, limit, minIndex, allFields);
             case SEARCH ->
                 new RecallRequest.Search(namespace, text, vector, limit, tags, filter, minScore, minIndex, allFields);
         };
@@ -166,7 +173,7 @@ public final class Query {
                 kind != Kind.GET && text == null && cursor == null && minIndex == RecallRequest.LINEARIZABLE,
                 "query must be a list or a search by vector, without a cursor or a minIndex");
         return new RecallRequest.AcrossNamespaces(
-                prefix, kind == Kind.LIST ? null : vector, limit, tags, filter, minScore, minIndex, allFields);
+                prefix, kind == Kind.SEARCH ? vector : null, limit, tags, filter, minScore, minIndex, allFields);
     }
 
     RecallRequest toCountRequest(byte[] namespace) {

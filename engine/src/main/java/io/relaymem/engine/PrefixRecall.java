@@ -6,7 +6,6 @@ import io.relaymem.engine.query.RecentScan;
 import io.relaymem.engine.query.Scan;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
-import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.NamespaceTable;
 import io.relaymem.engine.store.Pin;
 import io.relaymem.engine.store.Shard;
@@ -24,10 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class PrefixRecall implements RecallSink {
     private static final int MAX_NAMES_PER_STEP = 32;
 
-    /** Beyond this many namespaces or memories, the recall leaves an event loop. Each scan also checks its own cost. */
+    /** Beyond this many namespaces, the recall leaves an event loop. Each scan also checks its own cost. */
     private static final int MAX_INLINE_NAMESPACE_COUNT = 4;
-
-    private static final int MAX_INLINE_MEMORY_COUNT = 2_000;
 
     private final RecallExecutor executor;
     private final Partitions partitions;
@@ -40,7 +37,6 @@ final class PrefixRecall implements RecallSink {
     private final List<byte[]> names = new ArrayList<>();
     private PrefixRanking.@Nullable Source source;
     private long namespaceCount;
-    private long memoryCount;
 
     PrefixRecall(
             RecallExecutor executor,
@@ -56,7 +52,9 @@ final class PrefixRecall implements RecallSink {
         this.overdueTimeMs = overdueTimeMs;
         this.sink = sink;
         ranking = new PrefixRanking(request.limit(), request.vector() != null);
-        recentScan = request.vector() == null ? new RecentScan(request) : null;
+        recentScan = createRequest(request.prefix()) instanceof RecallRequest.ListByTime list
+                ? new RecentScan(list, /* ordersTiesByVersion= */ true)
+                : null;
     }
 
     /** Returns false, without a result, if the recall is inline and expensive. */
@@ -81,7 +79,7 @@ final class PrefixRecall implements RecallSink {
         }
     }
 
-    /** Returns the scan that replaces the list of one namespace. */
+    /** Returns the scan for the list of one namespace, which skips what cannot enter the ranking. */
     Scan beginListScan(MemoryStore memories) {
         return Objects.requireNonNull(recentScan).begin(memories, ranking.getMinUpdatedAtMs());
     }
@@ -113,7 +111,7 @@ final class PrefixRecall implements RecallSink {
         byte[] firstName = request.prefix();
         while (true) {
             collectNames(memories, shardIndex, firstName);
-            if (isInline && (namespaceCount > MAX_INLINE_NAMESPACE_COUNT || memoryCount > MAX_INLINE_MEMORY_COUNT)) {
+            if (isInline && namespaceCount > MAX_INLINE_NAMESPACE_COUNT) {
                 return false;
             }
             for (byte[] name : names) {
@@ -138,28 +136,29 @@ final class PrefixRecall implements RecallSink {
         try {
             RecallExecutor.requireOpen(memories);
             long expiryTimeMs = memories.getExpirer().getSlotTimes().getCommonTimeMs();
-            memories.getNamespaces().getTree(shardIndex).visitNames(firstName, expiryTimeMs, this::addName);
+            memories.getNamespaces()
+                    .getTree(shardIndex)
+                    .visitNames(firstName, expiryTimeMs, (_, name) -> addName(name));
         } finally {
             shard.unlockRead();
         }
     }
 
     /** Returns whether the step continues. */
-    private boolean addName(long namespace, byte[] name) {
+    private boolean addName(byte[] name) {
         byte[] prefix = request.prefix();
         if (!Arrays.equals(name, 0, Math.min(name.length, prefix.length), prefix, 0, prefix.length)) {
             return false;
         }
         names.add(name);
         namespaceCount++;
-        memoryCount += Namespace.getMemoryCount(namespace);
         return names.size() < MAX_NAMES_PER_STEP;
     }
 
     private RecallRequest createRequest(byte[] name) {
         return request.vector() == null
-                ? new RecallRequest.ListByTags(
-                        name, request.tags(), request.filter(), request.limit(), null, request.minIndex(), false)
+                ? new RecallRequest.ListByTime(
+                        name, request.tags(), request.filter(), request.limit(), request.minIndex(), false)
                 : new RecallRequest.Search(
                         name,
                         request.vector(),

@@ -13,6 +13,7 @@ import io.relaymem.engine.query.KeywordScan;
 import io.relaymem.engine.query.ListCursor;
 import io.relaymem.engine.query.ListScan;
 import io.relaymem.engine.query.NamespaceListing;
+import io.relaymem.engine.query.RecentScan;
 import io.relaymem.engine.query.Scan;
 import io.relaymem.engine.query.SearchScan;
 import io.relaymem.engine.store.DamagedStateException;
@@ -129,9 +130,7 @@ final class RecallExecutor {
             RecallSink sink) {
         EngineState state = partitions.getState();
         MemoryStore memories = state.getStores().get(EngineState.getPartition(slot));
-        Scan scan = sink instanceof PrefixRecall across && request instanceof RecallRequest.ListByTags
-                ? across.beginListScan(memories)
-                : beginScan(state, memories, request, sink);
+        Scan scan = beginScan(state, memories, request, sink);
         isRestarting = false;
         long nameHash = memories.getNamespaces().hashName(request.namespace());
         Shard shard = memories.getNamespaces().getShardByHash(nameHash);
@@ -210,6 +209,10 @@ final class RecallExecutor {
         return switch (request) {
             case RecallRequest.Get get -> getScan.begin(get, memories);
             case RecallRequest.ListByTags list -> listScan.begin(list, memories);
+            case RecallRequest.ListByTime list ->
+                sink instanceof PrefixRecall across
+                        ? across.beginListScan(memories)
+                        : new RecentScan(list, /* ordersTiesByVersion= */ false).begin(memories, 0);
             case RecallRequest.Count count -> new CountScan(count, memories);
             case RecallRequest.OverPrefix _ -> throw new IllegalArgumentException("request has no namespace");
             case RecallRequest.Search search -> {
@@ -326,6 +329,7 @@ final class RecallExecutor {
             case RecallRequest.ListByTags list ->
                 (isUnfilteredList(list) ? 0 : ListScan.estimateNanos(namespace, list))
                         + ListScan.estimateRewrittenNanos(namespace, list);
+            case RecallRequest.ListByTime list -> RecentScan.estimateNanos(namespace, list);
             case RecallRequest.Count count -> CountScan.estimateNanos(namespace, count);
             default -> 0;
         };

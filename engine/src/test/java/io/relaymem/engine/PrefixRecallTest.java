@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tests recalls across namespaces. Closing the engine waits for all pins, so a leaked one makes a test time out. */
+/** Tests recalls across namespaces, and lists by time. Closing the engine waits for all pins, so a leaked one makes a test time out. */
 final class PrefixRecallTest {
     private static final float[] VECTOR = {1, 0};
 
@@ -51,7 +51,7 @@ final class PrefixRecallTest {
             var _ = driver.applyWrite(write);
 
             String namespace = generator.nextNamespace();
-            RecallRequest request = new RecallRequest.AcrossNamespaces(
+            var request = new RecallRequest.AcrossNamespaces(
                     toBytes(namespace.substring(0, random.nextInt(namespace.length() + 1))),
                     random.nextBoolean() ? null : generator.nextVector(),
                     Math.min(1_000, 1 << random.nextInt(11)),
@@ -63,6 +63,10 @@ final class PrefixRecallTest {
             RecallResult result = driver.recall(request);
             ReferenceRecalls.checkResult(reference.copyNamespaces(), request, result);
             resultCount += result.memories.size();
+
+            RecallRequest list = new RecallRequest.ListByTime(
+                    toBytes(namespace), request.tags(), request.filter(), request.limit(), request.minIndex(), true);
+            ReferenceRecalls.checkResult(reference.copyNamespaces(), list, driver.recall(list));
         }
         assertThat(resultCount).isGreaterThan(500);
     }

@@ -31,6 +31,14 @@ final class ReferenceRecalls {
                         .isEqualTo(expected.stream().limit(list.limit()).toList());
                 assertThat(actual.cursor != null).isEqualTo(expected.size() > list.limit());
             }
+            case RecallRequest.ListByTime list ->
+                assertThat(actual.memories)
+                        .isEqualTo(filterByTags(ReferenceFilter.applyFilter(memories, list.filter()), list.tags())
+                                .sorted(Comparator.comparingLong(StoredMemory::updatedAtMs)
+                                        .reversed()
+                                        .thenComparing(StoredMemory::id, StoredMemory.BYTEWISE))
+                                .limit(list.limit())
+                                .toList());
             case RecallRequest.Count count ->
                 assertThat(actual.matchCount)
                         .isEqualTo(filterByTags(ReferenceFilter.applyFilter(memories, count.filter()), count.tags())

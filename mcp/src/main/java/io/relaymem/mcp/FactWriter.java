@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of {@code remember}. A repeat of a stored text adds to that memory, with conditional writes. */
 final class FactWriter {
+    private static final int MAX_SCANNED_COUNT = 5_000;
+
     private static final Duration CONFLICT_TIMEOUT = Duration.ofSeconds(20);
 
     /** The arguments of the call. */
@@ -49,7 +51,7 @@ final class FactWriter {
         try {
             embedding = Optional.of(memory.embedder().embedText(fact.text()));
         } catch (UnsupportedTextException e) {
-            embeddingWarnings.add("Stored, but a recall finds it only by its exact words: " + e.getMessage() + ".");
+            embeddingWarnings.add("Stored, but a recall finds it only by its words: " + e.getMessage() + ".");
         }
         return retryOnConflict(this::writeFact);
     }
@@ -95,7 +97,7 @@ final class FactWriter {
         Query untagged = Query.list().withFilter(new MemoryFilter().withoutTags(modelTag));
         for (Query list : List.of(untagged, Query.list().withTags(modelTag))) {
             if (repeats.isEmpty()) {
-                memory.visitMemories(list, MemorySearch.MAX_SCANNED_COUNT, collector);
+                memory.visitMemories(list, MAX_SCANNED_COUNT, collector);
             }
         }
         return repeats.stream().findFirst();
@@ -105,7 +107,7 @@ final class FactWriter {
         List<String> warnings = new ArrayList<>(embeddingWarnings);
         Optional<float[]> vector = embedding.flatMap(computed -> memory.selectVector(stored, computed));
         if (embedding.isPresent() && vector.isEmpty()) {
-            warnings.add("It keeps an application's vector, so a recall finds it only by its exact words.");
+            warnings.add("It keeps an application's vector, so a recall finds it only by its words.");
         }
         if (stored.expiresAt() == null && fact.ttl() != null) {
             warnings.add("This fact was permanent already, and ttl_seconds does not make it expire.");

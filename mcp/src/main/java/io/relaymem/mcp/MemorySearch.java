@@ -4,27 +4,22 @@ import io.relaymem.api.Limits;
 import io.relaymem.client.Memory;
 import io.relaymem.client.MemoryFilter;
 import io.relaymem.client.Query;
-import io.relaymem.mcp.EmbeddingTags.VectorState;
 import io.relaymem.mcp.embedding.UnsupportedTextException;
+import io.relaymem.mcp.embedding.Vectors;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
- * One call of {@code recall} with a query. Vectors are compared only if both represent their texts. Any other memory
- * matches if it contains the query's words.
+ * One call of {@code recall} with a query, which the cluster ranks by keywords and vectors. Vectors are compared only if both
+ * represent their texts. Any other memory has the rank that its keywords alone give it.
  */
 final class MemorySearch {
-    static final int MAX_SCANNED_COUNT = 5_000;
-
-    /** The score of {@code memory} has no meaning if {@code isWordMatch}. */
-    record Match(Memory memory, boolean isWordMatch) {}
+    /** {@code similarity} is the cosine of both vectors, or absent if only the words were compared. */
+    record Match(Memory memory, OptionalDouble similarity) {}
 
     record Result(List<Match> matches, List<String> warnings) {}
 
@@ -33,15 +28,9 @@ final class MemorySearch {
     private final String query;
     private final Selection selection;
     private final int limit;
-    private final WordMatcher wordMatcher;
-    private final List<String> warnings = new ArrayList<>();
 
     /** The memories that have the model's tag, but no valid vector. */
     private final Set<String> invalidIds = new HashSet<>();
-
-    /** Shortest first, because the query covers most of such a text. */
-    private final NavigableSet<Memory> wordMatches = new TreeSet<>(
-            Comparator.comparingInt((Memory match) -> match.text().length()).thenComparing(Memory::id));
 
     MemorySearch(SemanticMemory memory, VectorVerifier verifier, String query, Selection selection, int limit) {
         this.memory = memory;
@@ -49,44 +38,42 @@ final class MemorySearch {
         this.query = query;
         this.selection = selection;
         this.limit = limit;
-        this.wordMatcher = new WordMatcher(query);
     }
 
     Result findMatches() {
-        List<Memory> similar = List.of();
+        float[] vector;
         try {
-            float[] vector = memory.embedder().embedText(query);
-            // The search comes last, so that it finds a memory that a reindex embeds during the scans.
-            long untaggedCount = scanUnembeddedMemories();
-            scanEditedMemories();
-            similar = searchVectors(vector);
-            reportUnsearched(untaggedCount + invalidIds.size());
+            vector = memory.embedder().embedText(query);
         } catch (UnsupportedTextException e) {
-            warnings.add("The query was matched only by its exact words: " + e.getMessage()
-                    + ". Use single keywords, or list the memories with a recall without a query.");
-            scanWords(selection);
+            return new Result(
+                    searchKeywords().stream().map(MemorySearch::createWordMatch).toList(),
+                    List.of("The query was matched only by its words: " + e.getMessage() + "."));
         }
-        Set<String> returnedIds = new HashSet<>();
-        List<Match> matches = Stream.concat(
-                        wordMatches.stream().map(match -> new Match(match, true)),
-                        similar.stream().map(match -> new Match(match, false)))
-                .filter(match -> returnedIds.add(match.memory().id()))
-                .limit(limit)
-                .toList();
-        return new Result(matches, warnings.stream().distinct().toList());
+        String modelTag = memory.tags().getModelTag();
+        long untaggedCount = memory.countMemories(Query.list().withFilter(new MemoryFilter().withoutTags(modelTag)));
+        List<Match> matches = searchHybrid(selection.requireTag(modelTag), vector);
+        if (untaggedCount == 0 && invalidIds.isEmpty()) {
+            return new Result(matches, List.of());
+        }
+        insertWordMatches(matches, vector);
+        return new Result(
+                matches.stream().limit(limit).toList(),
+                List.of("Memories not searched by meaning, because this model has not embedded their current text: "
+                        + (untaggedCount + invalidIds.size())
+                        + ". They match only by their words, and `relaymem mcp --reindex` embeds those that it can."));
     }
 
     /** Widens the search while invalid vectors displace valid ones. */
-    private List<Memory> searchVectors(float[] vector) {
-        Query search = selectTagged().restrictQuery(Query.search(vector));
+    private List<Match> searchHybrid(Selection tagged, float[] vector) {
+        Query search = tagged.restrictQuery(Query.search(query, vector));
         for (int hitCount = limit; ; hitCount = Math.min(4 * hitCount, Limits.MAX_RESULT_COUNT)) {
             List<Memory> hits = memory.runQuery(search.withLimit(hitCount)).memories();
-            List<Memory> valid = new ArrayList<>();
+            List<Match> valid = new ArrayList<>();
             for (int i = 0; i < hits.size() && valid.size() < limit; i++) {
                 if (verifier.hasValidVector(hits.get(i))) {
-                    valid.add(hits.get(i));
+                    valid.add(createScoredMatch(hits.get(i), vector));
                 } else {
-                    addInvalid(hits.get(i));
+                    invalidIds.add(hits.get(i).id());
                 }
             }
             if (valid.size() == limit || hits.size() < hitCount || hitCount == Limits.MAX_RESULT_COUNT) {
@@ -95,60 +82,34 @@ final class MemorySearch {
         }
     }
 
-    private void scanEditedMemories() {
-        scanMemories(selectTagged(), stored -> {
-            VectorState state = memory.tags().classifyVector(stored);
-            if (state == VectorState.OUTDATED
-                    || state == VectorState.FOREIGN
-                    || (stored.text().equals(query) && !verifier.hasValidVector(stored))) {
-                addInvalid(stored);
+    /** Inserts each keyword match that the hybrid search could not rank. */
+    private void insertWordMatches(List<Match> matches, float[] vector) {
+        List<Memory> hits = searchKeywords();
+        for (int rank = 0; rank < hits.size(); rank++) {
+            Memory hit = hits.get(rank);
+            if (matches.stream().anyMatch(match -> match.memory().id().equals(hit.id()))) {
+                continue;
             }
-        });
-    }
-
-    /** Returns the number of memories without the model's tag. */
-    private long scanUnembeddedMemories() {
-        String modelTag = memory.tags().getModelTag();
-        long untaggedCount = memory.countMemories(Query.list().withFilter(new MemoryFilter().withoutTags(modelTag)));
-        if (untaggedCount > 0) {
-            scanWords(selection.excludeTag(modelTag));
-        }
-        return untaggedCount;
-    }
-
-    private void reportUnsearched(long unsearchedCount) {
-        if (unsearchedCount > 0) {
-            warnings.add("Memories not searched by meaning, because this model has not embedded their current text: "
-                    + unsearchedCount
-                    + ". They match only by exact words. A recall without a query lists them, and"
-                    + " `relaymem mcp --reindex` embeds those that it can.");
+            if (!hit.tags().contains(memory.tags().getModelTag()) || !verifier.hasValidVector(hit)) {
+                matches.add(Math.min(rank, matches.size()), createWordMatch(hit));
+            } else if (matches.size() < limit) {
+                // A reindex has embedded it since the hybrid search.
+                matches.add(createScoredMatch(hit, vector));
+            }
         }
     }
 
-    private void scanWords(Selection scanned) {
-        scanMemories(scanned, this::matchWords);
+    private List<Memory> searchKeywords() {
+        return memory.runQuery(selection.restrictQuery(Query.search(query)).withLimit(limit))
+                .memories();
     }
 
-    private void scanMemories(Selection scanned, Consumer<Memory> visitor) {
-        if (!memory.visitMemories(scanned.restrictQuery(Query.list()), MAX_SCANNED_COUNT, visitor)) {
-            warnings.add("Only the newest " + MAX_SCANNED_COUNT
-                    + " were compared by words; tags or a filter select others.");
-        }
+    private static Match createWordMatch(Memory hit) {
+        return new Match(hit, OptionalDouble.empty());
     }
 
-    private void addInvalid(Memory stored) {
-        if (invalidIds.add(stored.id())) {
-            matchWords(stored);
-        }
-    }
-
-    private void matchWords(Memory stored) {
-        if (wordMatcher.matchesText(stored.text()) && wordMatches.add(stored) && wordMatches.size() > limit) {
-            wordMatches.pollLast();
-        }
-    }
-
-    private Selection selectTagged() {
-        return selection.requireTag(memory.tags().getModelTag());
+    private static Match createScoredMatch(Memory hit, float[] vector) {
+        return new Match(
+                hit, OptionalDouble.of(Vectors.computeSimilarity(Objects.requireNonNull(hit.vector()), vector)));
     }
 }

@@ -11,6 +11,7 @@ import io.relaymem.api.WriteResult;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.api.parse.Utf8;
 import io.relaymem.client.Change;
+import io.relaymem.client.Query;
 import io.relaymem.mcp.embedding.Embedder;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,11 +69,13 @@ final class MemoryTools {
         RecallEncoder encoder = new RecallEncoder();
         List<String> warnings = new ArrayList<>();
         if (Embedder.isBlank(query)) {
-            NewestMemories.findMemories(memory, selection, limit)
-                    .forEach(listed -> encoder.addMemory(listed, /* isWordMatch= */ false));
+            // A reindex keeps the times, but raises the versions.
+            memory.runQuery(selection.restrictQuery(Query.listByTime()).withLimit(limit))
+                    .memories()
+                    .forEach(encoder::addListedMemory);
         } else {
             MemorySearch.Result result = new MemorySearch(memory, verifier, query, selection, limit).findMatches();
-            result.matches().forEach(match -> encoder.addMemory(match.memory(), match.isWordMatch()));
+            result.matches().forEach(encoder::addMatch);
             warnings.addAll(result.warnings());
         }
         warnings.addAll(encoder.listWarnings());

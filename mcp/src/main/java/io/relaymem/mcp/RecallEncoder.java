@@ -12,19 +12,33 @@ import java.util.List;
 final class RecallEncoder {
     private static final int MAX_COMPLETE_BYTES = 40_000;
     private static final int MAX_ABBREVIATED_CODE_POINTS = 100;
+    private static final double SCORE_SCALE = 1e7;
 
     private final ArrayNode memories = MemoryTools.JSON.createArrayNode();
     private int completeBytes;
     private int abbreviatedCount;
 
-    /** The first memory is always complete, so that a recall with a limit of 1 can return any. */
-    void addMemory(Memory recalled, boolean isWordMatch) {
-        ObjectNode encoded = MemoryJson.encodeMemory(recalled)
+    void addListedMemory(Memory listed) {
+        addMemory(listed, encodeMemory(listed));
+    }
+
+    void addMatch(MemorySearch.Match match) {
+        ObjectNode encoded = encodeMemory(match.memory());
+        match.similarity()
+                .ifPresentOrElse(
+                        similarity -> encoded.put("score", Math.round(similarity * SCORE_SCALE) / SCORE_SCALE),
+                        () -> encoded.put("match", "words").remove("score"));
+        addMemory(match.memory(), encoded);
+    }
+
+    private static ObjectNode encodeMemory(Memory recalled) {
+        return MemoryJson.encodeMemory(recalled)
                 .putPOJO("tags", EmbeddingTags.removeReservedTags(recalled.tags()))
                 .without("vector");
-        if (isWordMatch) {
-            encoded.put("match", "words").remove("score");
-        }
+    }
+
+    /** The first memory is always complete, so that a recall with a limit of 1 can return any. */
+    private void addMemory(Memory recalled, ObjectNode encoded) {
         int encodedBytes = encoded.toString().getBytes(UTF_8).length;
         if (memories.isEmpty() || completeBytes + encodedBytes <= MAX_COMPLETE_BYTES) {
             completeBytes += encodedBytes;

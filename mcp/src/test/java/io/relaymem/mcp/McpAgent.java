@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** A server process under the SDK's client. The {@code arguments} of a call are JSON written with single quotes. */
@@ -60,6 +61,11 @@ record McpAgent(McpSyncClient client) implements AutoCloseable {
 
     JsonNode callTool(String tool, String arguments) throws IOException {
         return MemoryTools.JSON.readTree(sendCall(tool, arguments, /* expectsError= */ false));
+    }
+
+    /** Unlike the text form, these {@code arguments} may contain quotes. */
+    JsonNode callTool(String tool, Map<String, String> arguments) throws IOException {
+        return callTool(tool, MemoryTools.JSON.writeValueAsString(arguments).replace("'", "\\u0027"));
     }
 
     void assertToolError(String tool, String arguments, String expectedMessage) {

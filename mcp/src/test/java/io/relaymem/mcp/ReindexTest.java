@@ -271,10 +271,8 @@ class ReindexTest extends SharedNamespaceFixture {
     /** Returns the memories of a recall without a query. */
     private List<Memory> listNewestMemories(int limit) {
         try (RelaymemClient client = connectClient()) {
-            return NewestMemories.findMemories(
-                    new SemanticMemory(client, NAMESPACE, endpoint.connectEmbedder("/v1")),
-                    new Selection(List.of(), MemoryTools.JSON.createObjectNode()),
-                    limit);
+            return client.recall(NAMESPACE, Query.listByTime().withLimit(limit).withAllFields())
+                    .memories();
         }
     }
 

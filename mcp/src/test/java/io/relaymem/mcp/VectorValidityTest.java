@@ -53,7 +53,7 @@ class VectorValidityTest extends SharedNamespaceFixture {
         agent.callTool("remember", "{'id':'m1','text':'likes tea'}");
         applyChanges(Change.update("m1").withVector(createApplicationVector()));
 
-        assertThat(agent.recallTexts("{'query':'like'}")).isEmpty();
+        assertThat(agent.recallTexts("{'query':'enjoys coffee'}")).isEmpty();
         assertFirstIsWordMatch("{'query':'tea'}", "likes tea");
     }
 
@@ -72,10 +72,12 @@ class VectorValidityTest extends SharedNamespaceFixture {
         rememberTexts(agent, first, UNRELATED_TEXT);
         JsonNode result = agent.callTool("remember", "{'text':'" + second + "'}");
 
-        assertThat(agent.recallTexts("{'query':'" + second + "'}")).containsExactly(second);
+        assertFirstIsWordMatch("{'query':'" + first + "'}", first);
+        assertThat(agent.callTool("recall", "{'query':'" + second + "'}").findValues("score"))
+                .isEmpty();
         assertFirstIsWordMatch("{'query':'" + second + "'}", second);
         assertThat(agent.recallTexts("{'query':'music'}")).containsExactly(UNRELATED_TEXT);
-        assertThat(result.get("warning").asText()).contains("only by its exact words");
+        assertThat(result.get("warning").asText()).contains("only by its words");
     }
 
     @Test
@@ -139,6 +141,23 @@ class VectorValidityTest extends SharedNamespaceFixture {
                 IntStream.range(0, 101).mapToObj(i -> "Took medicine " + i).toArray(String[]::new));
 
         assertFirstIsWordMatch("{'query':'penicillin'}", "Allergic to penicillin");
+    }
+
+    @Test
+    void identifierOutranksASimilarMeaning() throws IOException {
+        rememberTexts(agent, "Order ORD-48213 is waiting at customs", "Order ORD-51877 was cancelled");
+
+        assertThat(agent.recallTexts("{'query':'What happened to order ORD-48213?'}"))
+                .containsExactly("Order ORD-48213 is waiting at customs", "Order ORD-51877 was cancelled");
+    }
+
+    @Test
+    void memoryWithoutAVectorHasTheRankOfItsKeywords() throws IOException {
+        rememberTexts(agent, "Allergic to peanuts", UNRELATED_TEXT);
+        applyChanges(Change.remember("m1", "Sells peanuts at the stadium"), Change.remember("m2", "Owns a bicycle"));
+
+        assertThat(agent.recallTexts("{'query':'allergic to peanuts'}"))
+                .containsExactly("Allergic to peanuts", "Sells peanuts at the stadium", UNRELATED_TEXT);
     }
 
     @Test

@@ -168,6 +168,24 @@ class QueryProtocolTest extends SingleNodeTestBase {
     }
 
     @Test
+    void listByTimeIgnoresVersionsAndHasNoCursor() throws IOException {
+        rememberFields("times", "b", ",'updated_at_ms':2000000000000");
+        rememberFields("times", "c", ",'updated_at_ms':2000000000000");
+        rememberFields("times", "a", ",'updated_at_ms':1500000000000");
+
+        assertThat(postFields("list", "'namespace':'times','order':'updated_at_ms'")
+                        .findValuesAsText("id"))
+                .containsExactly("b", "c", "a");
+        assertThat(extractIds(resp.callInline("MEM.LIST times ORDER UPDATED_AT_MS LIMIT 1")))
+                .containsExactly("b");
+        assertThat(resp.callInline("MEM.LIST times ORDER updated_at_ms CURSOR x"))
+                .asString()
+                .contains("cursor is not allowed");
+        assertThat(resp.callInline("MEM.LIST times ORDER id")).asString().contains("version or updated_at_ms");
+        postFields("forget-all", "'namespace':'times','request_id':'all'");
+    }
+
+    @Test
     void base64VectorEqualsItsNumbers() throws IOException {
         String fields = "'namespace':'u','vector':";
 

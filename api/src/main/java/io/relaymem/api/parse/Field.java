@@ -27,6 +27,7 @@ public enum Field {
     UPDATED_AT_MS,
     EXPIRES_AT_MS,
     QUERY,
+    ORDER,
     METADATA_PATCH;
 
     private final String jsonName = name().toLowerCase(Locale.ROOT);

@@ -107,7 +107,7 @@ public final class JsonRequestParser {
     private void readValue(Field field, RequestBuilder builder) throws IOException {
         String name = field.getJsonName();
         switch (field) {
-            case NAMESPACE, PREFIX, ID, REQUEST_ID, TEXT, QUERY, CURSOR ->
+            case NAMESPACE, PREFIX, ID, REQUEST_ID, TEXT, QUERY, ORDER, CURSOR ->
                 builder.setString(field, reader.readString(name));
             case TTL_MS, IF_VERSION, LIMIT, K, MIN_INDEX, CREATED_AT_MS, UPDATED_AT_MS, EXPIRES_AT_MS ->
                 builder.setInteger(field, reader.readInteger(name));

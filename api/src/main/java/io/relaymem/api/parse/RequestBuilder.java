@@ -8,6 +8,7 @@ import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.filter.Filter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -45,6 +46,7 @@ public final class RequestBuilder {
     private int resultCount = Limits.DEFAULT_RESULT_COUNT;
     private double minScore = Double.NEGATIVE_INFINITY;
     private boolean withVector;
+    private boolean isOrderedByTime;
 
     public RequestBuilder(int dimension) {
         this.dimension = dimension;
@@ -65,8 +67,16 @@ public final class RequestBuilder {
             case REQUEST_ID -> requestId = checkName(name, value);
             case TEXT -> text = checkString(name, value, Limits.MAX_TEXT_BYTES);
             case QUERY -> query = checkString(name, requireNonEmpty(name, value), Limits.MAX_TEXT_BYTES);
+            case ORDER -> setOrder(new String(checkName(name, value), StandardCharsets.UTF_8));
             case CURSOR -> cursor = value; // The engine owns the cursor format.
             default -> throw new IllegalArgumentException(field + " is not a string field");
+        }
+    }
+
+    private void setOrder(String order) {
+        isOrderedByTime = order.equalsIgnoreCase(RecallRequest.ListByTime.ORDER);
+        if (!isOrderedByTime && !order.equalsIgnoreCase("version")) {
+            throw RequestErrors.createMismatch("order", "version or updated_at_ms", RequestErrors.quoteValue(order));
         }
     }
 
@@ -196,9 +206,7 @@ public final class RequestBuilder {
                 new WriteRequest(namespace, requestId, List.of(createOperation(kind)));
             case BATCH -> new WriteRequest(namespace, requestId, operations);
             case GET -> new RecallRequest.Get(namespace, id, minIndex, withVector);
-            case LIST ->
-                new RecallRequest.ListByTags(
-                        namespace, requiredTags, filter, resultCount, cursor, minIndex, withVector);
+            case LIST -> createList(requiredTags);
             case SEARCH -> createSearch(requiredTags);
             case COUNT -> new RecallRequest.Count(namespace, requiredTags, filter, minIndex);
             case NAMESPACES ->
@@ -213,6 +221,17 @@ public final class RequestBuilder {
     Operation buildBatchOperation(RequestKind kind) {
         checkFields(kind, kind.getRequiredMask() & ~BATCH_LEVEL_MASK);
         return createOperation(kind);
+    }
+
+    private Request createList(List<byte[]> requiredTags) {
+        if (!isOrderedByTime) {
+            return new RecallRequest.ListByTags(
+                    namespace, requiredTags, filter, resultCount, cursor, minIndex, withVector);
+        }
+        if (cursor != null) {
+            throw RequestErrors.createInvalid("cursor is not allowed with the order updated_at_ms");
+        }
+        return new RecallRequest.ListByTime(namespace, requiredTags, filter, resultCount, minIndex, withVector);
     }
 
     private Request createSearch(List<byte[]> requiredTags) {

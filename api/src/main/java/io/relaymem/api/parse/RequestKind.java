@@ -14,6 +14,7 @@ import static io.relaymem.api.parse.Field.MIN_INDEX;
 import static io.relaymem.api.parse.Field.MIN_SCORE;
 import static io.relaymem.api.parse.Field.NAMESPACE;
 import static io.relaymem.api.parse.Field.OPERATIONS;
+import static io.relaymem.api.parse.Field.ORDER;
 import static io.relaymem.api.parse.Field.PREFIX;
 import static io.relaymem.api.parse.Field.QUERY;
 import static io.relaymem.api.parse.Field.REQUEST_ID;
@@ -40,7 +41,7 @@ public enum RequestKind {
     FORGET_ALL(combineMasks(NAMESPACE, REQUEST_ID), combineMasks(TAGS, FILTER)),
     BATCH(combineMasks(NAMESPACE, REQUEST_ID, OPERATIONS), combineMasks()),
     GET(combineMasks(NAMESPACE, ID), combineMasks(MIN_INDEX, WITH_VECTOR)),
-    LIST(combineMasks(NAMESPACE), combineMasks(TAGS, FILTER, LIMIT, CURSOR, MIN_INDEX, WITH_VECTOR)),
+    LIST(combineMasks(NAMESPACE), combineMasks(TAGS, FILTER, ORDER, LIMIT, CURSOR, MIN_INDEX, WITH_VECTOR)),
     SEARCH(combineMasks(NAMESPACE), combineMasks(QUERY, VECTOR, TAGS, FILTER, K, MIN_SCORE, MIN_INDEX, WITH_VECTOR)),
     COUNT(combineMasks(NAMESPACE), combineMasks(TAGS, FILTER, MIN_INDEX)),
     NAMESPACES(combineMasks(), combineMasks(PREFIX, LIMIT, CURSOR, MIN_INDEX)),

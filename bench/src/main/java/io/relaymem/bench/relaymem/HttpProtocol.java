@@ -115,8 +115,8 @@ final class HttpProtocol implements Protocol {
                 putFilter(json, count.filter());
                 yield "count";
             }
-            case RecallRequest.AcrossNamespaces _ ->
-                throw new IllegalArgumentException("no workload recalls across namespaces");
+            case RecallRequest.AcrossNamespaces _, RecallRequest.ListByTime _ ->
+                throw new IllegalArgumentException("no workload recalls across namespaces or by time");
             case RecallRequest.ListNamespaces listing -> {
                 json.put("limit", listing.limit());
                 yield "namespaces";

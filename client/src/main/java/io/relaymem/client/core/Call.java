@@ -134,7 +134,7 @@ final class Call {
     /** Returns whether this recall may have to examine each memory of its namespace. */
     boolean isExhaustive() {
         return switch (request) {
-            case RecallRequest.Count _, RecallRequest.AcrossNamespaces _ -> true;
+            case RecallRequest.Count _, RecallRequest.ListByTime _, RecallRequest.AcrossNamespaces _ -> true;
             case RecallRequest.ListByTags list -> list.filter() != null;
             case RecallRequest.Search search -> search.filter() != null;
             default -> false;

@@ -27,6 +27,7 @@ final class RespEncoder {
     private static final byte[] LIST = encodeAscii("MEM.LIST");
     private static final byte[] SEARCH = encodeAscii("MEM.SEARCH");
     private static final byte[] COUNT = encodeAscii("MEM.COUNT");
+    private static final byte[] ORDER = encodeAscii("ORDER");
     private static final byte[] LIST_PREFIX = encodeAscii("MEM.LISTPREFIX");
     private static final byte[] SEARCH_PREFIX = encodeAscii("MEM.SEARCHPREFIX");
     private static final byte[] NAMESPACES = encodeAscii("MEM.NAMESPACES");
@@ -146,6 +147,13 @@ final class RespEncoder {
                 addFilter(list.filter());
                 addInteger(LIMIT, list.limit(), Limits.DEFAULT_RESULT_COUNT);
                 addPair(CURSOR, list.cursor());
+            }
+            case RecallRequest.ListByTime list -> {
+                addPair(LIST, list.namespace());
+                addPair(ORDER, encodeAscii(RecallRequest.ListByTime.ORDER));
+                addTags(list.tags());
+                addFilter(list.filter());
+                addInteger(LIMIT, list.limit(), Limits.DEFAULT_RESULT_COUNT);
             }
             case RecallRequest.Search search -> {
                 addPair(SEARCH, search.namespace());

@@ -16,20 +16,23 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the memories with the highest {@code updated_at_ms}, then the highest version, then the lowest id. A write can give
+ * Finds the memories with the highest {@code updated_at_ms}, ties by id. A write can give
  * any time, so the scan reads the header of every record. It starts at the highest version, which soon excludes most of
- * the others. One instance scans the namespaces of one request in turn.
+ * the others. One instance can scan several namespaces in turn.
  */
 public final class RecentScan implements Scan {
     /** The pages and records that one step may read. */
     private static final int MAX_READS_PER_STEP = 256;
 
-    private final RecallRequest.AcrossNamespaces request;
+    private static final double NANOS_PER_RECORD = 30;
+
+    private final RecallRequest.ListByTime request;
+    private final boolean ordersTiesByVersion;
     private final int signature;
     private final @Nullable RecordFilter filter;
     private final LongArrayList candidates = new LongArrayList();
     private final LongArrayList results = new LongArrayList();
-    private final LongSortedSet bestRecords = new LongRBTreeSet(RecentScan::compareRecords);
+    private final LongSortedSet bestRecords = new LongRBTreeSet(this::compareRecords);
     private final Prefetcher prefetcher = new Prefetcher();
     private @Nullable MemoryStore memories;
     private @Nullable NarrowedRecords narrowed;
@@ -37,10 +40,18 @@ public final class RecentScan implements Scan {
     private long minUpdatedAtMs;
     private long expiryTimeMs = Expiry.NOTHING_EXPIRED;
 
-    public RecentScan(RecallRequest.AcrossNamespaces request) {
+    /** With {@code ordersTiesByVersion}, the highest version precedes the lowest id. */
+    public RecentScan(RecallRequest.ListByTime request, boolean ordersTiesByVersion) {
+        this.ordersTiesByVersion = ordersTiesByVersion;
         this.request = request;
         signature = Tags.computeSignature(request.tags());
         filter = RecordFilter.compile(request.filter());
+    }
+
+    /** Returns a rough upper estimate of the time to scan {@code namespace}. */
+    public static double estimateNanos(long namespace, RecallRequest.ListByTime request) {
+        return NANOS_PER_RECORD * Namespace.getMemoryCount(namespace)
+                + RecordFilter.estimateNanos(namespace, request.filter());
     }
 
     /** Starts on another namespace, of which only the memories from {@code firstUpdatedAtMs} on count. */
@@ -142,8 +153,13 @@ public final class RecentScan implements Scan {
         }
     }
 
-    private static int compareRecords(long left, long right) {
+    private int compareRecords(long left, long right) {
         int order = Long.compare(MemoryRecord.getUpdatedAtMs(right), MemoryRecord.getUpdatedAtMs(left));
-        return order != 0 ? order : MemoryRecord.compareVersionOrder(right, left);
+        if (order != 0) {
+            return order;
+        }
+        return ordersTiesByVersion
+                ? MemoryRecord.compareVersionOrder(right, left)
+                : MemoryRecord.compareIds(left, right);
     }
 }

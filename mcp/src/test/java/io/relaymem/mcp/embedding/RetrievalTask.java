@@ -10,19 +10,19 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Questions over one set of documents. A document answers a question if they share a label. */
-record RetrievalTask(List<Item> documents, List<Item> questions) {
+public record RetrievalTask(List<Item> documents, List<Item> questions) {
     private static final Pattern TURN_ID = Pattern.compile("D\\d+:\\d+");
     private static final int UNANSWERABLE_CATEGORY = 5;
 
     /** A question or a document. */
-    record Item(String text, Set<String> labels) {
+    public record Item(String text, Set<String> labels) {
         boolean sharesLabel(Item other) {
             return !Collections.disjoint(labels, other.labels);
         }
     }
 
     /** Reads a LoCoMo conversation, with the facts that were extracted from it as the documents. */
-    static RetrievalTask readLocomoFacts(JsonNode sample) {
+    public static RetrievalTask readLocomoFacts(JsonNode sample) {
         return createLocomoTask(
                 sample,
                 sample.get("observation")
@@ -34,7 +34,7 @@ record RetrievalTask(List<Item> documents, List<Item> questions) {
     }
 
     /** Reads a LoCoMo conversation, with its turns as the documents. */
-    static RetrievalTask readLocomoTurns(JsonNode sample) {
+    public static RetrievalTask readLocomoTurns(JsonNode sample) {
         return createLocomoTask(
                 sample,
                 sample.get("conversation")

@@ -33,6 +33,7 @@ final class RespRequestParser {
         MININDEX(Field.MIN_INDEX),
         MINSCORE(Field.MIN_SCORE),
         CURSOR(Field.CURSOR),
+        ORDER(Field.ORDER),
         FILTER(Field.FILTER),
         CREATEDAT(Field.CREATED_AT_MS),
         UPDATEDAT(Field.UPDATED_AT_MS),
@@ -102,7 +103,7 @@ final class RespRequestParser {
         }
         switch (option) {
             case TAG -> builder.addTag(arguments.copyBytes(valueIndex));
-            case REQID, TEXT, QUERY, CURSOR -> builder.setString(field, arguments.copyBytes(valueIndex));
+            case REQID, TEXT, QUERY, ORDER, CURSOR -> builder.setString(field, arguments.copyBytes(valueIndex));
             case K, LIMIT, TTL, IFVERSION, MININDEX, CREATEDAT, UPDATEDAT, EXPIRESAT ->
                 builder.setInteger(field, arguments.parseLong(valueIndex, field.getJsonName()));
             case MINSCORE -> builder.setMinScore(arguments.parseDouble(valueIndex, field.getJsonName()));
