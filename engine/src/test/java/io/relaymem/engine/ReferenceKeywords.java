@@ -97,8 +97,11 @@ final class ReferenceKeywords {
             sums.put(byVector.get(rank - 1).memory(), 61.0 / (60 + rank));
         }
         double uniqueTermScore = Math.floor(computeInverseFrequency(1) / inverseFrequencySum * 1e7 / 2.2);
-        for (int rank = 1; rank <= byKeywords.size(); rank++) {
-            ScoredMemory scored = byKeywords.get(rank - 1);
+        for (ScoredMemory scored : byKeywords) {
+            long rank = 1
+                    + byKeywords.stream()
+                            .takeWhile(other -> other.score() > scored.score())
+                            .count();
             double weight = 2 * scored.score() / Math.max(byKeywords.getFirst().score(), uniqueTermScore);
             sums.merge(scored.memory(), weight * (61.0 / (60 + rank)), Double::sum);
         }

@@ -44,7 +44,8 @@ class VectorValidityTest extends SharedNamespaceFixture {
 
         JsonNode result = agent.callTool("recall", oldQuery);
         assertThat(result.findValuesAsText("text")).containsExactly(UNRELATED_TEXT);
-        assertThat(result.get("warning").asText()).contains(": 1.", "--reindex");
+        assertThat(agent.callTool("recall", "{'query':'Paris'}").get("warning").asText())
+                .contains(": 1.", "--reindex");
         assertFirstIsWordMatch("{'query':'Peanuts'}", "Allergic to peanuts.");
     }
 

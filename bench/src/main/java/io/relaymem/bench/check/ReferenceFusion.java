@@ -88,9 +88,10 @@ final class ReferenceFusion {
         for (int i = 0; i < byVector.size(); i++) {
             sums.put(byVector.get(i).row, 61.0 / (61 + i));
         }
-        for (int i = 0; i < byKeywords.size(); i++) {
+        for (int i = 0, rank = 0; i < byKeywords.size(); i++) {
+            rank = byKeywords.get(i).score == byKeywords.get(rank).score ? rank : i;
             double weight = 2 * byKeywords.get(i).score / Math.max(byKeywords.getFirst().score, uniqueTermScore);
-            sums.merge(byKeywords.get(i).row, weight * (61.0 / (61 + i)), Double::sum);
+            sums.merge(byKeywords.get(i).row, weight * (61.0 / (61 + rank)), Double::sum);
         }
         return sums;
     }

@@ -20,6 +20,7 @@ import org.tartarus.snowball.ext.EnglishStemmer;
 /**
  * Turns a word, which is a run of text without ASCII white space, into terms: its folded and stemmed parts, and each pair of
  * adjacent parts. The pairs give identifiers and dates their order, and are the bigrams of Chinese, Japanese and Korean.
+ * A token with accents is also a term as it is written, because they can distinguish words.
  * All Unicode data is ICU's, so no term depends on the JDK. One thread reuses an instance.
  */
 public final class WordAnalyzer {
@@ -29,7 +30,7 @@ public final class WordAnalyzer {
 
     private final Tokenizer tokenizer =
             new ICUTokenizer(new DefaultICUTokenizerConfig(/* cjkAsWords= */ false, /* myanmarAsWords= */ true));
-    private final TokenStream tokens = new ICUFoldingFilter(new ICUNormalizer2Filter(tokenizer), folding);
+    private final TokenStream tokens = new ICUNormalizer2Filter(tokenizer);
     private final CharTermAttribute token = tokens.addAttribute(CharTermAttribute.class);
     private final EnglishStemmer stemmer = new EnglishStemmer();
     private @Nullable String previousPart;
@@ -48,12 +49,21 @@ public final class WordAnalyzer {
         try (TokenStream stream = tokens) {
             stream.reset();
             while (stream.incrementToken()) {
-                splitToken(token.toString(), terms);
+                String written = token.toString();
+                String folded = folding.normalize(written);
+                splitToken(folded, terms);
+                if (hasAccent(written) && !folded.equals(written)) {
+                    terms.accept(written);
+                }
             }
             stream.end();
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
+    }
+
+    private static boolean hasAccent(String text) {
+        return !Normalizer2.getNFDInstance().isNormalized(text);
     }
 
     private void splitToken(String text, Consumer<String> terms) {

@@ -27,10 +27,12 @@ final class RankFusion {
         for (int rank = 0; rank < nearestRecords.size(); rank++) {
             sums.put(nearestRecords.getLong(rank), computeReciprocal(rank));
         }
-        for (int rank = 0; rank < keywordRecords.size(); rank++) {
+        // Equal scores share a rank, so that the vectors decide between them.
+        for (int index = 0, rank = 0; index < keywordRecords.size(); index++) {
+            rank = keywords.getScore(index) == keywords.getScore(rank) ? rank : index;
             double fullScore = Math.max(keywords.getScore(0), keywords.getUniqueTermScore());
             double weight = KEYWORD_WEIGHT * keywords.getScore(rank) / fullScore;
-            sums.addTo(keywordRecords.getLong(rank), weight * computeReciprocal(rank));
+            sums.addTo(keywordRecords.getLong(index), weight * computeReciprocal(rank));
         }
         sums.long2DoubleEntrySet().fastForEach(entry -> {
             int score = (int) Math.rint(entry.getDoubleValue() / (1 + KEYWORD_WEIGHT) * QueryVector.SCORE_SCALE);
