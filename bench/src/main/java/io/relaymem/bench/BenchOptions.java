@@ -202,7 +202,9 @@ public final class BenchOptions {
             maxThreadCount = Math.ceilDiv(maxThreadCount, 2);
         }
         if (rate == null) {
-            return maxThreadCount;
+            // The compiler needs little once the threads are saturated.
+            boolean usesAllCpus = saturate && workload.client() != ClientType.API;
+            return Math.max(maxThreadCount, usesAllCpus ? cpus.generator().getCpuCount() : 0);
         }
         double peakRate = rate
                 * workload.bursts().stream().mapToDouble(Workload.Burst::factor).reduce(1, Math::max);

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param cursor selects the next page of a list; null on the last page
  */
 public record Recall(long index, @Nullable String cursor, List<Memory> memories) {
+    private static final int MAX_LAZY_BYTES = 256 << 10;
+
     /** Copies an answer that is valid only during a callback. */
     public static Recall copyOf(RecallReply reply) {
         List<Memory> memories = new ArrayList<>(reply.getMemoryCount());
@@ -26,6 +28,13 @@ public record Recall(long index, @Nullable String cursor, List<Memory> memories)
             memories.add(copyMemory(reply, row));
         }
         return new Recall(reply.getIndex(), reply.getCursor(), Collections.unmodifiableList(memories));
+    }
+
+    /** Like {@link #copyOf}, for a RESP answer. A large one is decoded at once, so that the heap never holds it twice. */
+    static Recall copyLazily(RecallReply reply) {
+        return reply.getMemoryCount() > 1 && reply.getByteCount() <= MAX_LAZY_BYTES
+                ? new Recall(reply.getIndex(), reply.getCursor(), new LazyMemories(reply))
+                : copyOf(reply);
     }
 
     private static Memory copyMemory(RecallReply reply, int row) {

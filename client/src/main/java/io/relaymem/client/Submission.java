@@ -57,7 +57,7 @@ record Submission<T>(Request request, int slot, CompletableFuture<T> future, Cla
             case RecallRequest.Count _ -> new Count(reply.getIndex(), reply.getMatchCount());
             case RecallRequest.ListNamespaces _ -> new NamespacePage(reply.copyNamespaces(), reply.getCursor());
             case RecallRequest.AcrossNamespaces _ -> PrefixRecall.copyOf(reply);
-            default -> Recall.copyOf(reply);
+            default -> Recall.copyLazily(reply);
         };
     }
 

@@ -162,6 +162,26 @@ class LowRateClientTest {
     }
 
     @Test
+    void aSlowRecallIsNotHedgedToADrainedZone() {
+        setDrainedZones("a,b");
+        SlowClock clock = new SlowClock();
+        try (RelaymemClient client = clock.connectClient(
+                ClientOptions.DEFAULTS.withZone("c"), nodes.getFirst().getAddress())) {
+            waitForMainNode(() -> listServingNodes(client), 3);
+            nodes.forEach(node -> node.dataCommands.clear());
+            nodes.get(2).replies = () -> {
+                clock.advanceTime(Duration.ofMillis(10));
+                LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+                return "*3\r\n:3\r\n$-1\r\n*0\r\n";
+            };
+
+            assertThat(listServingNodes(client)).containsOnly(3L);
+
+            assertThat(nodes).filteredOn(node -> !node.dataCommands.isEmpty()).hasSize(1);
+        }
+    }
+
+    @Test
     void withoutAZoneTheNodeWithTheFastestHandshakeServes() {
         EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
         List<InetSocketAddress> addresses = nodes.stream()

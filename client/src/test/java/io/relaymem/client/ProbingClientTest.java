@@ -82,8 +82,9 @@ class ProbingClientTest {
         }
 
         private static String formatResult(long index, String text) {
-            return "*3\r\n:" + index + "\r\n$-1\r\n*1\r\n*6\r\n" + formatBulk("m1") + ":1\r\n" + formatBulk(text)
-                    + "*1\r\n" + formatBulk("tag " + text) + "$-1\r\n$-1\r\n";
+            String memory = "*6\r\n" + formatBulk("m1") + ":1\r\n" + formatBulk(text) + "*1\r\n"
+                    + formatBulk("tag " + text) + "$-1\r\n$-1\r\n";
+            return "*3\r\n:" + index + "\r\n$-1\r\n*2\r\n" + memory.repeat(2);
         }
     }
 

@@ -525,15 +525,20 @@ class RelaymemClientTest {
         assertThat(first.dataCommands).extracting(command -> command.get(1)).containsExactly("b");
     }
 
-    @Test
-    void decodesAllFieldsOfAReplyThatSpansManyReads() {
-        String text = "line\r\n".repeat(10_000);
+    @ParameterizedTest
+    @ValueSource(ints = {10, 10_000})
+    void decodesAllFieldsOfASmallReplyAndOfOneThatSpansManyReads(int lineCount) {
+        String text = "line\r\n".repeat(lineCount);
         String memory = "*10\r\n" + formatBulk("m1") + ":5\r\n" + formatBulk(text) + "*1\r\n" + formatBulk("food")
                 + formatBulk("{}") + formatBulk("0.5") + formatBulk("\0\0\0@") + ":1000\r\n:2000\r\n$-1\r\n";
         first.setReply("*3\r\n:9\r\n" + formatBulk("next") + "*40\r\n" + memory.repeat(40));
         second.replies = first.replies;
 
         Recall recall = client.recall("u1", Query.search(1f).withAllFields());
+        first.setReply(
+                "*3\r\n:9\r\n$-1\r\n*2\r\n" + memory.replace("line", "gone").repeat(2));
+        second.replies = first.replies;
+        assertThat(client.recall("u1", Query.list()).memories()).hasSize(2);
 
         Memory expected = new Memory(
                 "m1",

@@ -1,29 +1,21 @@
 package io.relaymem.bench.load;
 
-import io.relaymem.client.core.Variants;
-import java.util.concurrent.TimeUnit;
-
 /**
  * The arrivals of the generator threads that model one client. The threads take turns, and each sends all that is due. So
  * more threads do not make the batches smaller, and a slow thread sends less. All times count from the start of the run.
  * See journal/client-batches.md.
  */
 final class ArrivalSchedule {
-    /** A thread with a longer period would need too much of the latency limit to work through one batch. */
-    private static final long MAX_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
     private final PoissonArrivals arrivals;
     private final long durationNanos;
-    private final long turnIntervalNanos;
-    private final int threadCount;
+    private final long sendIntervalNanos;
     private long nextArrivalNanos;
     private long lastTurnNanos;
 
-    ArrivalSchedule(PoissonArrivals arrivals, long durationNanos, long sendIntervalNanos, int threadCount) {
+    ArrivalSchedule(PoissonArrivals arrivals, long durationNanos, long sendIntervalNanos) {
         this.arrivals = arrivals;
         this.durationNanos = durationNanos;
-        this.threadCount = threadCount;
-        turnIntervalNanos = Math.min(sendIntervalNanos, Math.max(sendIntervalNanos, MAX_PERIOD_NANOS) / threadCount);
+        this.sendIntervalNanos = sendIntervalNanos;
         nextArrivalNanos = arrivals.drawArrivalNanos();
     }
 
@@ -46,10 +38,7 @@ final class ArrivalSchedule {
         if (nextArrivalNanos <= elapsedNanos) {
             return elapsedNanos;
         }
-        long interval = Variants.PERIOD[0] == 0
-                ? turnIntervalNanos
-                : 1000 * Variants.get(Variants.PERIOD, Variants.startNanos + elapsedNanos) / threadCount;
-        lastTurnNanos = Math.max(nextArrivalNanos, Math.max(lastTurnNanos, elapsedNanos) + interval);
+        lastTurnNanos = Math.max(nextArrivalNanos, Math.max(lastTurnNanos, elapsedNanos) + sendIntervalNanos);
         return lastTurnNanos;
     }
 }

@@ -98,17 +98,14 @@ public final class LoadGenerator implements AutoCloseable {
             int concurrency = Math.ceilDiv(workload.saturationConcurrency(), threads.size());
             return thread -> new ClosedLoopStage(thread, measurements.get(thread.number()), startNanos, concurrency);
         }
-        boolean independent = workload.client() == ClientType.PLAIN
-                || workload.javaClientCount() > 0
-                || Boolean.getBoolean("v.independent");
+        boolean independent = workload.client() == ClientType.PLAIN || workload.javaClientCount() > 0;
         int scheduleCount = independent ? threads.size() : 1;
         List<ArrivalSchedule> schedules = threads.stream()
                 .limit(scheduleCount)
                 .map(thread -> new ArrivalSchedule(
                         new PoissonArrivals(traffic, scheduleCount, thread.random()),
                         TimeUnit.SECONDS.toNanos(traffic.durationSeconds()),
-                        TimeUnit.MICROSECONDS.toNanos(workload.sendIntervalMicros()),
-                        threads.size() / scheduleCount))
+                        TimeUnit.MICROSECONDS.toNanos(workload.sendIntervalMicros())))
                 .toList();
         return thread -> new OpenLoopStage(
                 thread, measurements.get(thread.number()), startNanos, schedules.get(thread.number() % scheduleCount));

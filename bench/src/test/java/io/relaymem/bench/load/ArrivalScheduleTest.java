@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ArrivalScheduleTest {
     private static final long DURATION_NANOS = 10_000_000;
@@ -20,7 +18,7 @@ class ArrivalScheduleTest {
 
     @Test
     void eachArrivalIsTakenOnceAndNeverEarly() {
-        ArrivalSchedule schedule = new ArrivalSchedule(createArrivals(), DURATION_NANOS, 250_000, 4);
+        ArrivalSchedule schedule = new ArrivalSchedule(createArrivals(), DURATION_NANOS, 250_000);
         List<Long> taken = new ArrayList<>();
         long[] batch = new long[100];
 
@@ -39,14 +37,13 @@ class ArrivalScheduleTest {
                         .toList());
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, 250000", "4, 250000", "8, 125000"})
-    void turnsAreAtMostOneSendIntervalApart(int threadCount, long expectedNanos) {
-        ArrivalSchedule schedule = new ArrivalSchedule(createArrivals(), DURATION_NANOS, 250_000, threadCount);
+    @Test
+    void turnsAreOneSendIntervalApart() {
+        ArrivalSchedule schedule = new ArrivalSchedule(createArrivals(), DURATION_NANOS, 250_000);
         schedule.takeArrivals(0, new long[100]);
 
-        for (int turn = 1; turn <= threadCount; turn++) {
-            assertThat(schedule.reserveTurn(0)).isEqualTo(turn * expectedNanos);
+        for (int turn = 1; turn <= 8; turn++) {
+            assertThat(schedule.reserveTurn(0)).isEqualTo(turn * 250_000L);
         }
     }
 }

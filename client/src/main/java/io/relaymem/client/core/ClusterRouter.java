@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Queues the calls of one cluster, and sends each attempt to a node. Writes go to the leader. */
 final class ClusterRouter {
+    /**
+     * The loop reads replies after this many calls of one queue. A thread that sent faster than it read would fill the
+     * sockets with replies, whose calls have left the CPU's caches when they are read. See journal/client-overload.md.
+     */
+    private static final int MAX_FLUSH_COUNT = 512;
+
     private final ClientCore core;
     private final String key;
     private final List<Node> nodes = new ArrayList<>();
@@ -127,11 +133,11 @@ final class ClusterRouter {
         }
         drainQueue(leaderQueue, call -> selectWriteNode(call, nowNanos), nowNanos);
         if (!anyNodeQueue.isEmpty() || slowNamespaces.hasWaitingCalls()) {
-            probePolicy.updateReachability();
+            probePolicy.beginFlush(nowNanos);
             hedgePolicy.setRoundTrip(Math.max(probePolicy.getRoundTripNanos(), ranking.getNearestNanos()));
             slowNamespaces.releaseFastCalls(anyNodeQueue::addLast);
             drainQueue(anyNodeQueue, call -> selectServingNode(call, nowNanos), nowNanos);
-            slowNamespaces.sendCalls(call -> trySendCall(call, selectNode(call, nowNanos), nowNanos), nowNanos);
+            slowNamespaces.sendCalls(call -> trySendSlowScan(call, nowNanos), nowNanos);
             slowNamespaces.removeExcessCalls(
                     Math.ceilDiv(core.getMaxPendingCount(), 2), call -> core.failCall(call, SlowNamespaces.QUEUED));
             probeSender.sendOpenRound(nowNanos);
@@ -153,7 +159,7 @@ final class ClusterRouter {
     }
 
     private void drainQueue(ArrayDeque<Call> queue, Function<Call, @Nullable Node> selector, long nowNanos) {
-        int remainingCount = (int) Variants.get(Variants.CAP, nowNanos);
+        int remainingCount = MAX_FLUSH_COUNT;
         for (Call call = queue.pollFirst(); call != null; call = queue.pollFirst()) {
             if (!call.finished && !trySendCall(call, selector.apply(call), nowNanos)) {
                 queue.addFirst(call);
@@ -171,11 +177,6 @@ final class ClusterRouter {
             return false;
         }
         boolean isFirst = call.lastNode == null;
-        if (isFirst
-                && call.path.usesProbes()
-                && (!planner.drawProbes() || Variants.get(Variants.PROBES, nowNanos) == 0)) {
-            call.path = RecallPath.BARRIER;
-        }
         Attempt attempt = probeSender.createAttempt(call, node, nowNanos);
         if (isFirst) {
             call.firstPath = call.path;
@@ -202,7 +203,24 @@ final class ClusterRouter {
         return candidate;
     }
 
+    private boolean trySendSlowScan(Call call, long nowNanos) {
+        choosePath(call, nowNanos);
+        return trySendCall(call, selectNode(call, nowNanos), nowNanos);
+    }
+
+    /** Must precede the choice of the node, because only probed recalls gain from the leader. */
+    private void choosePath(Call call, long nowNanos) {
+        if (call.lastNode == null
+                && call.path.usesProbes()
+                && !(planner.drawProbes()
+                        && probePolicy.allowsProbes()
+                        && Variants.get(Variants.PROBES, nowNanos) != 0)) {
+            call.path = RecallPath.BARRIER;
+        }
+    }
+
     private @Nullable Node selectServingNode(Call call, long nowNanos) {
+        choosePath(call, nowNanos);
         Node preferred = probePolicy.selectNode(call, planner.isRateHigh(), nowNanos);
         return preferred != null && NodeSelector.isAvailable(preferred, call, nowNanos)
                 ? preferred
@@ -263,9 +281,16 @@ final class ClusterRouter {
         }
     }
 
+    /** Returns whether the requests can do without a connection to {@code node}. */
+    boolean canSpareNode(Node node) {
+        return !node.equals(leaders.getLeader()) && hasAlternative(node);
+    }
+
     private boolean hasAlternative(Node excluded) {
         for (Node node : nodes) {
-            if (!node.equals(excluded) && node.isResponsive()) {
+            if (!node.equals(excluded)
+                    && node.isResponsive()
+                    && (node.getProximity() != Proximity.DRAINED || excluded.isSilent())) {
                 return true;
             }
         }

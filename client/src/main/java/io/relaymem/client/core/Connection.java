@@ -322,8 +322,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
 
     /** A result for a whole cluster covers the slots that its node stated both before the request and after the result. */
     private void confirmSlots(long sequence, Attempt attempt, RecallReply reply) {
-        RecallReply copy = new RecallReply();
-        copy.copyFrom(reply);
+        RecallReply copy = reply.createCopy();
         TextCommand check = new TextCommand(core.getNowNanos(), info -> {
             if (window.findCommand(sequence) == null) {
                 // The connection has closed, and the call is already being retried.

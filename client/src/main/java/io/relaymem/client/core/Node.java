@@ -8,12 +8,16 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The connections to one node and its observed responsiveness. */
 final class Node {
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Applies while other nodes serve. Otherwise all clients would greet a restarted node with TLS handshakes at once. */
+    private static final long MAX_RECONNECT_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** After this time without a connection, requests stop waiting for it and select another node. */
     private static final long CONNECT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -40,6 +44,8 @@ final class Node {
     private int inFlightCount;
     private long lastProgressNanos;
     private long nextConnectNanos;
+    private long backoffNanos = RECONNECT_DELAY_NANOS;
+    private long backoffEndNanos;
     private boolean silent;
     private boolean stalled;
     private boolean livenessCheckRequested;
@@ -64,6 +70,7 @@ final class Node {
                 * core.getOptions().pipelineDepth();
         slowScanLimit = ConcurrencyLimit.ofFixed(Math.clamp(capacity / 2, 1, Integer.MAX_VALUE));
         nextConnectNanos = nowNanos;
+        backoffEndNanos = nowNanos;
     }
 
     ClusterRouter getRouter() {
@@ -308,7 +315,10 @@ final class Node {
     /** A node that is down gets one connection attempt at a time. */
     private void openConnections(long nowNanos) {
         int targetCount = down ? 1 : core.getOptions().connectionsPerNode();
-        if (needed && connections.size() < targetCount && nowNanos - nextConnectNanos >= 0) {
+        if (needed
+                && connections.size() < targetCount
+                && nowNanos - nextConnectNanos >= 0
+                && (nowNanos - backoffEndNanos >= 0 || !router.canSpareNode(this))) {
             try {
                 connections.add(core.getConnector().openConnection(this, nowNanos));
             } catch (ChannelException _) {
@@ -329,6 +339,8 @@ final class Node {
     }
 
     void onConnectionReady(Connection connection) {
+        backoffNanos = RECONNECT_DELAY_NANOS;
+        backoffEndNanos = core.getNowNanos();
         if (down) {
             down = false;
             health.beginSlowStart(core.getNowNanos());
@@ -346,6 +358,10 @@ final class Node {
         readyCount -= wasReady ? 1 : 0;
         down = readyCount == 0;
         nextConnectNanos = core.getNowNanos() + RECONNECT_DELAY_NANOS;
+        if (!wasReady && down) {
+            backoffNanos = Math.min(2 * backoffNanos, MAX_RECONNECT_BACKOFF_NANOS);
+            backoffEndNanos = core.getNowNanos() + ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
+        }
         // The node's other connections are probably closing too.
         health.beginExclusion(core.getNowNanos());
         if (wasReady) {

@@ -114,7 +114,13 @@ final class NodeSelector {
                 + node.getHealth().getOverloadPenalty(nowNanos)
                 + (node.isStalled() ? STALL_PENALTY : 0)
                 + (node.getReporter().isLate() ? LATE_REPORT_PENALTY : 0)
-                + (node.equals(call.lastNode) ? PREVIOUS_NODE_PENALTY : 0);
+                + (call.lastNode != null && isAvoided(node, call.lastNode, nowNanos) ? PREVIOUS_NODE_PENALTY : 0);
+    }
+
+    /** A retry prefers another node, but not a drained one while the previous node is usable. */
+    private static boolean isAvoided(Node node, Node previous, long nowNanos) {
+        return node.equals(previous)
+                || (node.getProximity() == Proximity.DRAINED && drawFailurePenalty(previous, nowNanos) < DRAIN_PENALTY);
     }
 
     /** The namespaces of a failed or returning node are divided among the others, so that each is cached only once. */

@@ -8,8 +8,16 @@ import java.util.Arrays;
 public final class OutputBuffer {
     private static final int MAX_HEADER_BYTES = 13;
 
-    private byte[] array = new byte[1024];
+    private byte[] array;
     private int length;
+
+    public OutputBuffer() {
+        this(1024);
+    }
+
+    OutputBuffer(int capacity) {
+        array = new byte[capacity];
+    }
 
     public void appendBytes(byte[] source) {
         appendBytes(source, 0, source.length);

@@ -30,6 +30,7 @@ final class ProbePolicy {
 
     private int majority;
     private boolean majorityReachable;
+    private boolean allowsProbes;
     private long roundTripNanos;
     private long leaderExclusionEndNanos;
     private long probeAllEndNanos;
@@ -42,8 +43,19 @@ final class ProbePolicy {
         probeAllEndNanos = nowNanos;
     }
 
+    /** Must precede the routing of each batch of recalls. */
+    void beginFlush(long nowNanos) {
+        updateReachability();
+        allowsProbes = majorityReachable && backoff.admitsRound(nowNanos);
+    }
+
+    /** Returns whether the first attempts of the current batch may be probed. */
+    boolean allowsProbes() {
+        return allowsProbes;
+    }
+
     /** Recomputes whether a majority reports, and the round trip to the nearest one. Addresses of one node count once. */
-    void updateReachability() {
+    private void updateReachability() {
         majorityReachable = false;
         for (Node node : nodes) {
             ReportHeader header = node.getReporter().findUsableHeader();
@@ -109,7 +121,6 @@ final class ProbePolicy {
                 && isRateHigh
                 && leader != null
                 && leader.getProximity().isNear()
-                && !isSuspended(nowNanos)
                 && call.lastNode == null
                 && nowNanos - leaderExclusionEndNanos >= 0
                 && leaderRecallLatency.getValue() - probeLatency.getValue() < MAX_LEADER_DELAY_NANOS

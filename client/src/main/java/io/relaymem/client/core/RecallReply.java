@@ -44,13 +44,13 @@ public final class RecallReply {
     private static final int SCORE_DECIMAL_COUNT = 7;
     private static final double SCORE_SCALE = 1e7;
 
-    private final OutputBuffer copiedBytes = new OutputBuffer();
+    private final OutputBuffer copiedBytes;
     private final List<String> namespaces = new ArrayList<>();
-    private byte[] bytes = copiedBytes.getArray();
-    private int[] rows = new int[INITIAL_CAPACITY * ROW_WIDTH];
-    private long[] integerRows = new long[INITIAL_CAPACITY * INTEGER_ROW_WIDTH];
-    private double[] scores = new double[INITIAL_CAPACITY];
-    private int[] tagRanges = new int[INITIAL_CAPACITY];
+    private byte[] bytes;
+    private int[] rows;
+    private long[] integerRows;
+    private double[] scores;
+    private int[] tagRanges;
     private int tagRangeEnd;
     private int memoryCount;
     private long matchCount;
@@ -69,6 +69,31 @@ public final class RecallReply {
 
     /** What a copy subtracts from the offsets of its source. */
     private int offsetShift;
+
+    public RecallReply() {
+        this(0, INITIAL_CAPACITY, INITIAL_CAPACITY);
+    }
+
+    private RecallReply(int byteCapacity, int rowCapacity, int tagCapacity) {
+        copiedBytes = new OutputBuffer(byteCapacity);
+        bytes = copiedBytes.getArray();
+        rows = new int[rowCapacity * ROW_WIDTH];
+        integerRows = new long[rowCapacity * INTEGER_ROW_WIDTH];
+        scores = new double[rowCapacity];
+        tagRanges = new int[tagCapacity];
+    }
+
+    /** Returns the size of a decoded RESP answer. */
+    public int getByteCount() {
+        return endOffset - startOffset;
+    }
+
+    /** Returns a copy of this decoded RESP answer that stays valid, for reading only. */
+    public RecallReply createCopy() {
+        RecallReply copy = new RecallReply(getByteCount(), memoryCount, tagRangeEnd);
+        copy.copyFrom(this);
+        return copy;
+    }
 
     /** Starts an answer with no memories at the log index {@code index}. */
     public void reset(long index) {
@@ -119,7 +144,8 @@ public final class RecallReply {
         reset(source.index);
         copiedBytes.appendBytes(source.bytes, source.startOffset, source.endOffset - source.startOffset);
         bytes = copiedBytes.getArray();
-        offsetShift = source.startOffset;
+        offsetShift = source.offsetShift + source.startOffset;
+        setByteRange(0, source.getByteCount());
         cursor = source.cursor;
         if (!source.namespaces.isEmpty()) {
             namespaces.addAll(source.namespaces);

@@ -3,8 +3,6 @@ package io.relaymem.client.core;
 /** Selects competing designs by system properties. A list of values changes each second. */
 public final class Variants {
     public static volatile long startNanos = System.nanoTime();
-    public static final long[] PERIOD = parse("period", "0");
-    static final long[] CAP = parse("cap", "512");
     static final long[] PROBES = parse("probes", "1");
     static final long[] ONE = parse("one", "0");
 

@@ -2,6 +2,7 @@ package io.relaymem.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +30,30 @@ class ProbeBackoffTest {
                 .isEqualTo(expected);
         assertThat(backoff.isSuspended(nowNanos + ProbeBackoff.MIN_SUSPENSION_NANOS))
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"25, 1", "100, 16"})
+    void onlyASampleIsProbedUntilFewResultsFail(int failurePeriod, long expectedRoundCount) {
+        ProbeBackoff backoff = new ProbeBackoff(0);
+        for (int index = 0; index < ProbeBackoff.WINDOW_SIZE; index++) {
+            backoff.recordResult(/* confirmed= */ false, /* isNetworkSlow= */ false, 0);
+        }
+        assertThat(countAdmittedRounds(backoff, 0)).isZero();
+        long nowNanos = ProbeBackoff.MIN_SUSPENSION_NANOS;
+        assertThat(countAdmittedRounds(backoff, nowNanos)).isOne();
+
+        for (int index = 0; index < ProbeBackoff.WINDOW_SIZE; index++) {
+            backoff.recordResult(index % failurePeriod != 0, /* isNetworkSlow= */ false, nowNanos);
+        }
+
+        assertThat(countAdmittedRounds(backoff, nowNanos)).isEqualTo(expectedRoundCount);
+    }
+
+    private static long countAdmittedRounds(ProbeBackoff backoff, long nowNanos) {
+        return IntStream.range(0, ProbeBackoff.SAMPLE_PERIOD)
+                .filter(_ -> backoff.admitsRound(nowNanos))
+                .count();
     }
 
     @Test
