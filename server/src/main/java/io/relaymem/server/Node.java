@@ -197,7 +197,10 @@ public final class Node implements AutoCloseable {
 
     /** Opens the client ports. The node answers status, and refuses data requests until {@link #loadData} has finished. */
     public void listenForClients() {
-        fleet = config.fleet() == null ? null : new FleetRouter(config, host, onFatalError);
+        fleet = config.fleet() == null
+                ? null
+                : new FleetRouter(config, host, host.getSlotService()::findTable, onFatalError);
+        host.getSlotService().setFleet(fleet);
         NodeAddress address = config.getNode(config.nodeId());
         InetSocketAddress respAddress = Sockets.resolveAddress(address.host(), address.respPort());
         gracefulStop.addClientListener(Sockets.bindListener(

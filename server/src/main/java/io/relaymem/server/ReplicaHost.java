@@ -30,6 +30,7 @@ import io.relaymem.server.config.SettingsChange;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.WakeupGrid;
+import io.relaymem.server.move.SlotService;
 import io.relaymem.server.peer.EntrySender;
 import io.relaymem.server.peer.PeerListener;
 import io.relaymem.server.peer.PeerTransport;
@@ -91,6 +92,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private final @Nullable UUID restoreSourceId;
     private final ZoneStore zoneStore;
     private final UsageService usageService = new UsageService(this);
+    private final SlotService slotService;
     private volatile @Nullable NodeCore core;
     private volatile long fileMaxMemoryBytes;
     private volatile boolean quarantined;
@@ -114,6 +116,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         this.loop = loop;
         restoreSourceId =
                 new RestoreSourceFile(config.dataDir(), config.clusterId().toString()).readSourceId();
+        slotService = new SlotService(this, onFatalError);
         zoneStore = new ZoneStore(config.dataDir());
         transport = new PeerTransport(config, loop, this);
         entrySender =
@@ -150,6 +153,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
             opened.getReplica().setAcceptsClients(acceptsClients);
             // Publishes the replica's first view before any other thread can ask for it.
             pollReplica(opened.getReplica());
+            slotService.attachReplica(opened.getReplica(), opened.getEngine());
             core = opened;
         });
     }
@@ -168,6 +172,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     long poll() {
         long waitNanos = isLoaded() ? pollReplica(getReplica()) : Long.MAX_VALUE;
         replicaTransport.flush();
+        slotService.poll();
         return waitNanos;
     }
 
@@ -183,10 +188,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         if (entrySender != null) {
             entrySender.stop();
         }
+        boolean exportStopped = slotService.stop();
         boolean storageStopped = environment.stop();
         NodeCore loaded = core;
         // Freeing the engine's memory under a thread that still runs would crash the JVM.
-        if (loaded != null && storageStopped && readersStopped) {
+        if (loaded != null && storageStopped && readersStopped && exportStopped) {
             loaded.close();
         }
     }
@@ -251,6 +257,11 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     @Override
     public ZoneStore getZoneStore() {
         return zoneStore;
+    }
+
+    @Override
+    public SlotService getSlotService() {
+        return slotService;
     }
 
     @Override

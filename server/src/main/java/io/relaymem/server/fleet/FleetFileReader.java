@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads a node's fleet file at start, and again when it changes. Addresses may change, but slots may not. */
+/** Reads a node's fleet file at start, and again when it changes. Slots and clusters may change only from version 2 of the file on. */
 final class FleetFileReader {
     private static final Logger LOGGER = LoggerFactory.getLogger(FleetFileReader.class);
 
@@ -24,7 +24,7 @@ final class FleetFileReader {
     private FleetMap adoptedMap;
     private @Nullable String loggedProblem;
 
-    /** Throws {@link ConfigException} unless the file gives {@code clusterName} the slots of {@code membership}. */
+    /** Throws {@link ConfigException} unless the file lists {@code clusterName}, in version 1 with the slots of {@code membership}. */
     FleetFileReader(String clusterName, FleetMembership membership) {
         file = membership.file();
         initialMap = FleetMap.readFile(file);
@@ -33,8 +33,8 @@ final class FleetFileReader {
                 .findCluster(clusterName)
                 .orElseThrow(() -> new ConfigException(file + " has no cluster named \"" + clusterName + "\""))
                 .slots();
-        if (!listedSlots.equals(membership.slots())) {
-            throw new ConfigException("%s gives cluster %s the slots %s, but fleet.slots is %s; slots cannot be moved"
+        if (!initialMap.hasMovableSlots() && !listedSlots.equals(membership.slots())) {
+            throw new ConfigException("%s gives cluster %s the slots %s, but fleet.slots is %s; use `fleet move-slots`"
                     .formatted(file, clusterName, listedSlots, membership.slots()));
         }
     }
@@ -47,7 +47,7 @@ final class FleetFileReader {
     Optional<FleetMap> readIfModified() {
         try {
             FleetMap map = FleetMap.readFile(file);
-            if (!groupSlotsByName(map).equals(groupSlotsByName(initialMap))) {
+            if (!map.hasMovableSlots() && !groupSlotsByName(map).equals(groupSlotsByName(initialMap))) {
                 throw new ConfigException(file + ": its cluster names or slots have changed");
             }
             boolean isModified = !map.equals(adoptedMap);

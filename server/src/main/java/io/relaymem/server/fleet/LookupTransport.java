@@ -34,7 +34,7 @@ final class LookupTransport implements RemoteCluster.Environment, AutoCloseable 
     private final Runnable reloadTask;
     private final AtomicBoolean reloadedRecently = new AtomicBoolean();
 
-    /** {@code reloadTask} rereads the addresses. It runs only while there are lookups. */
+    /** {@code reloadTask} rereads the fleet file. It runs only while there are lookups or moves. */
     LookupTransport(NodeAddress address, Runnable reloadTask, Consumer<Throwable> onFatalError) {
         this.reloadTask = reloadTask;
         socket = new RoleSocket(Sockets.resolveAddress(address.host(), address.peerPort()));
@@ -52,11 +52,20 @@ final class LookupTransport implements RemoteCluster.Environment, AutoCloseable 
 
     @Override
     public void scheduleAttempt(Runnable task) {
+        requestReload();
+        var _ = timer.schedule(task, RemoteCluster.ATTEMPT_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Calls {@link #scheduleReload}, unless an earlier request has done so recently. */
+    void requestReload() {
         if (!reloadedRecently.getAndSet(true)) {
-            timer.execute(reloadTask);
+            scheduleReload();
             var _ = timer.schedule(() -> reloadedRecently.set(false), MIN_RELOAD_INTERVAL_SECONDS, TimeUnit.SECONDS);
         }
-        var _ = timer.schedule(task, RemoteCluster.ATTEMPT_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    void scheduleReload() {
+        timer.execute(reloadTask);
     }
 
     /** Each node gets at most one virtual thread, so that a host name that resolves slowly delays no other node. */

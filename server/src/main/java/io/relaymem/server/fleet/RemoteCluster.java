@@ -66,6 +66,10 @@ final class RemoteCluster {
         return (char) reply.lookupId();
     }
 
+    boolean isSenderOf(RoleDatagram reply) {
+        return getClusterIndex(reply) == clusterIndex;
+    }
+
     /** Returns what is known now, however old. */
     synchronized Shard getShard() {
         return new Shard(cluster.name(), cluster.slots(), cluster.nodes(), masterId, epoch, unavailableNodeMask);

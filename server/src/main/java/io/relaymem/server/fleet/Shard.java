@@ -22,6 +22,10 @@ public record Shard(
                 || 2 * Integer.bitCount(unavailableNodeMask) > nodes.size();
     }
 
+    Shard withSlots(List<SlotRange> newSlots) {
+        return new Shard(name, newSlots, nodes, masterId, epoch, unavailableNodeMask);
+    }
+
     public FleetNode getMaster() {
         return nodes.get(masterId - 1);
     }

@@ -3,6 +3,7 @@ package io.relaymem.server.http;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.move.SlotService;
 import io.relaymem.server.security.ClientIdentity;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,10 @@ final class EndpointAccess {
         if (!path.equals("/")) {
             OriginGuard.checkOrigin(headers);
         }
-        if (!isPublic(path)) {
+        if (path.equals(SlotService.IMPORT_PATH)) {
+            endpoints.checkMoveKey(findBearerToken(headers));
+            identity.markAdmittedCluster();
+        } else if (!isPublic(path)) {
             identity.presentToken(findBearerToken(headers));
         }
     }
@@ -45,7 +49,7 @@ final class EndpointAccess {
     void checkOperatorEndpoint(String path) {
         if (ANY_TOKEN_PATHS.contains(path)) {
             identity.checkToken();
-        } else if (!isPublic(path)) {
+        } else if (!isPublic(path) && !path.equals(SlotService.IMPORT_PATH)) {
             identity.checkOperator(path);
         }
     }
@@ -59,7 +63,7 @@ final class EndpointAccess {
         return HEALTH_PATHS.contains(path) || endpoints.isStaticResource(path);
     }
 
-    private static @Nullable String findBearerToken(HttpHeaders headers) {
+    static @Nullable String findBearerToken(HttpHeaders headers) {
         String value = headers.get(HttpHeaderNames.AUTHORIZATION, "");
         return value.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
                 ? value.substring(BEARER_PREFIX.length()).strip()

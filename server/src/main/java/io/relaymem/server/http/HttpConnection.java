@@ -18,6 +18,7 @@ import io.relaymem.server.connection.ClientConnection;
 import io.relaymem.server.connection.RequestProcessor;
 import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.reply.ReplyFormat;
+import io.relaymem.server.reply.ReplyQueue;
 import io.relaymem.server.security.ClientIdentity;
 import io.relaymem.server.security.ClientSecurity;
 import java.util.Arrays;
@@ -174,6 +175,7 @@ public final class HttpConnection extends ClientConnection {
             access.checkOperatorEndpoint(path);
             countImmediateReply();
             HttpExchange exchange = createExchange(format);
+            exchange.setBearerToken(EndpointAccess.findBearerToken(request.headers()));
             if (!access.allowsResponseBody(request.headers())) {
                 exchange.omitBody();
             }
@@ -199,16 +201,27 @@ public final class HttpConnection extends ClientConnection {
     private void submitDataRequest(RequestKind kind, Request request, HttpFormat format, int wireBytes) {
         identity.checkAccess(request.namespace(), kind.isWrite());
         if (fleet != null && fleet.isForOtherCluster(kind, request.namespace())) {
-            sendWrongCluster(fleet, request.namespace(), createExchange(format));
+            var _ = redirectToOwner(reserveReply(format), format, request.namespace());
             return;
         }
         getProcessor().admitRequest(this, kind, request, format, wireBytes);
     }
 
-    private void sendWrongCluster(FleetRouter router, byte[] namespace, HttpExchange exchange) {
-        getProcessor().getCounters().countError(ErrorCode.WRONG_CLUSTER);
-        router.findOwner(
-                namespace, exchange.getLoop(), owner -> WrongClusterResponse.sendResponse(exchange, namespace, owner));
+    @Override
+    public boolean redirectToOwner(ReplyQueue.Slot slot, ReplyFormat format, byte[] namespace) {
+        if (fleet == null || !(format instanceof HttpFormat httpFormat)) {
+            return false;
+        }
+        fleet.findOwner(namespace, getProcessor().getLoop(), owner -> {
+            if (owner == null) {
+                completeWithError(slot, format, FleetRouter.SLOT_IN_TRANSIT);
+            } else {
+                getProcessor().getCounters().countError(ErrorCode.WRONG_CLUSTER);
+                completeReply(
+                        slot, buffer -> WrongClusterResponse.encodeResponse(buffer, httpFormat, namespace, owner));
+            }
+        });
+        return true;
     }
 
     private HttpExchange createExchange(HttpFormat format) {

@@ -7,6 +7,7 @@ import io.relaymem.server.reply.ReplyQueue;
 import io.relaymem.server.security.ClientIdentity;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A request to an operator endpoint, whose response may follow later. Use it only on its connection's loop. */
 final class HttpExchange {
@@ -18,12 +19,23 @@ final class HttpExchange {
     private final HttpFormat format;
     private final ReplyQueue.Slot slot;
     private boolean omitsBody;
+    private @Nullable String bearerToken;
 
     HttpExchange(ClientConnection connection, IoLoop loop, HttpFormat format) {
         this.connection = connection;
         this.loop = loop;
         this.format = format;
         slot = connection.reserveReply(format);
+    }
+
+    /** Returns the request's token, for an endpoint that calls other nodes on its behalf. */
+    @Nullable
+    String getBearerToken() {
+        return bearerToken;
+    }
+
+    void setBearerToken(@Nullable String token) {
+        bearerToken = token;
     }
 
     IoLoop getLoop() {

@@ -10,6 +10,8 @@ import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.server.move.MoveAdmin;
+import io.relaymem.server.move.SlotService;
 import io.relaymem.server.request.Refusals;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.security.TokenStore;
@@ -67,6 +69,13 @@ public final class OperatorEndpoints {
         postHandlers.put("/v1/clients/outdated", usage::listOutdatedClients);
         postHandlers.put("/v1/quota", usage::changeQuota);
         getHandlers.put("/v1/quotas", usage::listQuotas);
+        SlotEndpoints slots = new SlotEndpoints(statusSource);
+        getHandlers.put(
+                MoveAdmin.TABLE_PATH,
+                exchange -> slots.handleOperatorRequest(MoveAdmin.TABLE_PATH, exchange, new byte[0]));
+        MoveAdmin.POST_PATHS.forEach(
+                path -> postHandlers.put(path, (exchange, body) -> slots.handleOperatorRequest(path, exchange, body)));
+        postHandlers.put(SlotService.IMPORT_PATH, slots::importCommand);
         for (MigrationStep step : MigrationStep.values()) {
             postHandlers.put(
                     "/v1/migration/" + step.name().toLowerCase(Locale.ROOT),
@@ -82,6 +91,11 @@ public final class OperatorEndpoints {
             return HttpMethod.GET;
         }
         return postHandlers.containsKey(path) ? HttpMethod.POST : null;
+    }
+
+    /** See {@link SlotService#checkKey}. */
+    void checkMoveKey(@Nullable String key) {
+        statusSource.getSlotService().checkKey(key);
     }
 
     Set<String> listPaths() {

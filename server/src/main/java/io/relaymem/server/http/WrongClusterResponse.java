@@ -5,13 +5,14 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.HashSlots;
 import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.fleet.Shard;
+import io.relaymem.server.reply.ReplyBuffer;
 import java.util.List;
 
 /** The HTTP response to a request for a namespace of another cluster. */
 final class WrongClusterResponse {
     private WrongClusterResponse() {}
 
-    static void sendResponse(HttpExchange exchange, byte[] namespace, Shard owner) {
+    static void encodeResponse(ReplyBuffer buffer, HttpFormat format, byte[] namespace, Shard owner) {
         int slot = HashSlots.computeSlot(namespace);
         List<String> addresses = owner.listNodesMasterFirst().stream()
                 .map(FleetNode::formatHttpAddress)
@@ -22,6 +23,6 @@ final class WrongClusterResponse {
                         .formatted(slot, owner.name(), String.join(", ", addresses)));
         ObjectNode error = body.withObjectProperty("error").put("slot", slot).put("cluster", owner.name());
         addresses.forEach(error.putArray("addresses")::add);
-        exchange.sendJson(ErrorCode.WRONG_CLUSTER.getHttpStatus(), body.toString());
+        format.encodeResponse(buffer, ErrorCode.WRONG_CLUSTER.getHttpStatus(), HttpFormat.JSON_HEADERS, body + "\n");
     }
 }

@@ -11,7 +11,7 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /** The secret that all nodes of a cluster share. It never leaves the node; peers exchange HMACs. Not thread-safe. */
-final class ClusterSecret {
+public final class ClusterSecret {
     private static final String ALGORITHM = "HmacSHA256";
     private static final int MIN_LENGTH = 16;
 
@@ -22,7 +22,7 @@ final class ClusterSecret {
     }
 
     /** Reads the text of {@code file}, without a byte-order mark and surrounding white space. */
-    static ClusterSecret readSecret(Path file) {
+    public static ClusterSecret readSecret(Path file) {
         PrivateFiles.requirePrivate("secret_file", file);
         try {
             String secret = Files.readString(file).replace("\uFEFF", "").strip();
@@ -39,7 +39,7 @@ final class ClusterSecret {
     }
 
     /** The hellos hold both nonces and differ in their sender, so a proof can be neither replayed nor reflected. */
-    byte[] computeProof(byte[] proverHello, byte[] verifierHello) {
+    public byte[] computeProof(byte[] proverHello, byte[] verifierHello) {
         mac.update(proverHello);
         return mac.doFinal(verifierHello);
     }

@@ -6,7 +6,6 @@ import io.relaymem.api.probe.ReportHeader;
 import io.relaymem.consensus.request.NamespaceHashes;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.view.ReportView;
-import io.relaymem.engine.query.ListCursor;
 import io.relaymem.server.request.BarrierKeys;
 import io.relaymem.server.request.RecallGate;
 import io.relaymem.server.request.Refusals;
@@ -48,7 +47,7 @@ public final class ProbedRecall implements RecallGate {
             throw RequestErrors.createInvalid("MEM.PROBED needs a recall of one namespace, without MININDEX");
         }
         this.view = reports.getView();
-        if (view.hasLostIndexes() && ListCursor.namesIndex(request, view::isLost)) {
+        if (view.hasLostIndexes() && reports.engineSource().get().getSlotTable().namesOwnIndex(request, view::isLost)) {
             throw Refusals.getError(Refusal.INDEX_LOST);
         }
         this.reports = reports;

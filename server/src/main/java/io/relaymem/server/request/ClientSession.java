@@ -31,6 +31,11 @@ public final class ClientSession {
         boolean isInputPaused();
 
         boolean isClosed();
+
+        /** Fills {@code slot}, now or later, with a redirect to the cluster that owns {@code namespace}. Returns false outside a fleet. */
+        default boolean redirectToOwner(ReplyQueue.Slot slot, ReplyFormat format, byte[] namespace) {
+            return false;
+        }
     }
 
     /** Changes only while the session has no open request. */

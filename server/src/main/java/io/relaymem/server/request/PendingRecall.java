@@ -66,7 +66,7 @@ final class PendingRecall extends PendingRequest implements ReadSubmission, Reca
 
     @Override
     public boolean namesIndex(LongPredicate condition) {
-        return ListCursor.namesIndex(request, condition);
+        return session.scheduler.replica.getEngine().getSlotTable().namesOwnIndex(request, condition);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.relaymem.server.request;
 
 import com.google.common.base.Preconditions;
 import io.netty.buffer.ByteBuf;
+import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
@@ -177,7 +178,13 @@ public final class RequestScheduler {
     }
 
     void failRequest(PendingRequest request, RequestException error) {
-        request.session.completeWithError(request.slot, request.format, error);
+        // The slot was sealed after the request's arrival.
+        boolean isRedirected = error.getCode() == ErrorCode.WRONG_CLUSTER
+                && request.session.transport.redirectToOwner(
+                        request.slot, request.format, request.getRequest().namespace());
+        if (!isRedirected) {
+            request.session.completeWithError(request.slot, request.format, error);
+        }
         finishRequest(request, /* served= */ !error.getCode().isRetryable());
     }
 

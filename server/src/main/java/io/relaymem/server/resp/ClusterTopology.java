@@ -125,7 +125,7 @@ record ClusterTopology(
     }
 
     private List<SlotRange> listOwnSlots() {
-        return config.fleet() == null ? List.of(SlotRange.ALL) : config.fleet().slots();
+        return fleet == null ? config.listSlots() : fleet.listOwnSlots();
     }
 
     private List<Shard> listShards() {
@@ -137,7 +137,9 @@ record ClusterTopology(
                 selectMasterId(),
                 view.epoch(),
                 view.unavailableNodeMask() | zones.computeDrainedNodeMask()));
-        shards.sort(Comparator.comparingInt(shard -> shard.slots().getFirst().first()));
+        shards.sort(Comparator.comparingInt(shard -> shard.slots().isEmpty()
+                ? HashSlots.SLOT_COUNT
+                : shard.slots().getFirst().first()));
         return shards;
     }
 

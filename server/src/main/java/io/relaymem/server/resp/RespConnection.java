@@ -164,7 +164,7 @@ public final class RespConnection extends ClientConnection {
         byte[] namespace = RespRequestParser.copyNamespace(arguments);
         session.identity.checkAccess(namespace, kind.isWrite());
         if (fleet != null && fleet.isForOtherCluster(kind, namespace)) {
-            redirectToOwner(fleet, namespace, format);
+            var _ = redirectToOwner(reserveReply(format), format, namespace);
             return;
         }
         RequestException refusal = getProcessor().findRefusal(this, kind, namespace);
@@ -208,16 +208,23 @@ public final class RespConnection extends ClientConnection {
                 });
     }
 
-    private void redirectToOwner(FleetRouter router, byte[] namespace, RespFormat format) {
-        ReplyQueue.Slot slot = reserveReply(format);
-        getProcessor().getCounters().countRedirect();
-        router.findOwner(
-                namespace,
-                getProcessor().getLoop(),
-                owner -> completeReply(
+    @Override
+    public boolean redirectToOwner(ReplyQueue.Slot slot, ReplyFormat format, byte[] namespace) {
+        if (fleet == null) {
+            return false;
+        }
+        fleet.findOwner(namespace, getProcessor().getLoop(), owner -> {
+            if (owner == null) {
+                completeWithError(slot, format, FleetRouter.SLOT_IN_TRANSIT);
+            } else {
+                getProcessor().getCounters().countRedirect();
+                completeReply(
                         slot,
                         buffer -> format.encodeRedirect(
-                                buffer, namespace, owner.getMaster().toAddress())));
+                                buffer, namespace, owner.getMaster().toAddress()));
+            }
+        });
+        return true;
     }
 
     private void executeConnectionCommand(RespArguments arguments, long sequenceNumber) {

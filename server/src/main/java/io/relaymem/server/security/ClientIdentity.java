@@ -18,6 +18,7 @@ public final class ClientIdentity {
     private final @Nullable TokenStore tokens;
     private @Nullable String tokenHash;
     private @Nullable String lastAcceptedHash;
+    private boolean isAdmittedCluster;
 
     public ClientIdentity(@Nullable TokenStore tokens) {
         this.tokens = tokens;
@@ -32,9 +33,16 @@ public final class ClientIdentity {
         }
     }
 
+    /** Records that the connection has presented the key of another cluster's slot moves. That permits no other request. */
+    public void markAdmittedCluster() {
+        isAdmittedCluster = true;
+    }
+
     /** Returns whether the node requires tokens and the connection has presented no valid one, or has lost it since. */
     public boolean isAnonymous() {
-        return tokens != null && (lastAcceptedHash == null || tokens.findPermissions(lastAcceptedHash) == null);
+        return tokens != null
+                && !isAdmittedCluster
+                && (lastAcceptedHash == null || tokens.findPermissions(lastAcceptedHash) == null);
     }
 
     /** Requires any valid token, for a request that reveals no memory and changes nothing. */

@@ -2,6 +2,7 @@ package io.relaymem.server.status;
 
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.move.SlotService;
 import io.relaymem.server.usage.UsageService;
 import io.relaymem.server.zone.ZoneStore;
 import java.util.UUID;
@@ -20,6 +21,8 @@ public interface StatusSource {
     ZoneStore getZoneStore();
 
     UsageService getUsageService();
+
+    SlotService getSlotService();
 
     /** Returns the view as of now. */
     ClusterView getView();

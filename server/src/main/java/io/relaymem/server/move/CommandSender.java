@@ -1,0 +1,74 @@
+package io.relaymem.server.move;
+
+import io.relaymem.engine.move.MoveStatus;
+import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.FleetNode;
+import io.relaymem.server.fleet.FleetRouter;
+import io.relaymem.server.fleet.Shard;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Sends move commands to the leaders of other clusters. Any thread may use it. */
+final class CommandSender {
+    /** Above the target's own timeout for a commit. */
+    private static final long TIMEOUT_MS = 2_500;
+
+    private record Destination(FleetNode node, String key) {}
+
+    private final FleetRouter fleet;
+    private final ClusterClient client;
+    private final Path secretFile;
+
+    /** A destination stays until a request to it fails. */
+    private final Map<String, CompletableFuture<Destination>> destinations = new ConcurrentHashMap<>();
+
+    private volatile @Nullable String lastError;
+
+    CommandSender(FleetRouter fleet, ClusterClient client, Path secretFile) {
+        this.fleet = fleet;
+        this.client = client;
+        this.secretFile = secretFile;
+    }
+
+    /** The result is null if the target gave no answer. It never fails. */
+    CompletableFuture<@Nullable MoveStatus> sendCommand(String cluster, byte[] command) {
+        CompletableFuture<Destination> destination = destinations.computeIfAbsent(cluster, this::findDestination);
+        return destination
+                .thenCompose(found -> client.sendRequest(
+                        found.node, new ClusterClient.Request(SlotService.IMPORT_PATH, found.key, command, TIMEOUT_MS)))
+                .thenApply(CommandSender::parseStatus)
+                .handle((status, error) -> {
+                    lastError = error == null ? null : String.valueOf(error.getCause());
+                    if (error != null) {
+                        destinations.remove(cluster, destination);
+                    }
+                    return status;
+                });
+    }
+
+    /** Returns why the latest command got no answer, or null if it got one. */
+    @Nullable
+    String getLastError() {
+        return lastError;
+    }
+
+    private CompletableFuture<Destination> findDestination(String cluster) {
+        CompletableFuture<Shard> shard = fleet.findCluster(cluster);
+        return shard == null
+                ? CompletableFuture.failedFuture(new ConfigException("the fleet file has no cluster " + cluster))
+                : shard.thenApplyAsync(
+                        found -> new Destination(found.getMaster(), MoveKeys.deriveKey(secretFile, cluster)),
+                        Thread::startVirtualThread);
+    }
+
+    private static MoveStatus parseStatus(ClusterClient.Response response) {
+        if (response.status() != 200) {
+            throw new IllegalStateException(
+                    "HTTP status " + response.status() + ": " + response.body().strip());
+        }
+        return MoveStatus.valueOf(response.body().strip());
+    }
+}

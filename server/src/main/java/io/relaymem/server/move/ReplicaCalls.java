@@ -1,0 +1,106 @@
+package io.relaymem.server.move;
+
+import io.relaymem.api.Futures;
+import io.relaymem.api.RecallRequest;
+import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.Refusal;
+import io.relaymem.engine.move.EntryPosition;
+import io.relaymem.engine.move.MoveCommand;
+import io.relaymem.engine.move.MoveRules;
+import io.relaymem.engine.move.MoveStatus;
+import io.relaymem.engine.move.SlotTable;
+import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.SlotRange;
+import io.relaymem.server.request.Refusals;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+
+/** Blocking calls of the replica, for the threads of operators' requests. They throw {@link io.relaymem.api.RequestException}. */
+record ReplicaCalls(SlotService service) {
+    /** Returns the table after a read barrier. An uninitialized one is shown as the node's configuration would initialize it. */
+    SlotTable readTable() {
+        MoveContext context = service.getParts().context();
+        long deadlineNanos = service.getNowNanos() + context.limits().commitTimeoutNanos();
+        SlotTable table =
+                callReplica(result -> service.getReplica().submitRead(new Barrier(context, deadlineNanos, result)));
+        MoveRules rules = new MoveRules(table, new EntryPosition(0, 0, 0), 0);
+        var _ = rules.applyCommand(createInitialization());
+        return rules.getTable();
+    }
+
+    /** Commits {@code command}, after the entry that initializes the table if that is needed. */
+    MoveStatus commitCommand(MoveCommand command) {
+        service.getReplica().requireClusterVersion(2, "a slot move");
+        if (!service.getParts().context().getTable().isInitialized()) {
+            var _ = submitCommand(createInitialization());
+        }
+        return submitCommand(command);
+    }
+
+    SlotMover.Progress readProgress() {
+        SlotMover mover = service.getParts().mover();
+        return callReplica(result -> result.complete(mover.getProgress()));
+    }
+
+    private MoveCommand createInitialization() {
+        NodeConfig config = service.getReplica().getConfig();
+        return new MoveCommand.Initialize(config.clusterName(), SlotRange.toBitSet(config.listSlots()));
+    }
+
+    private MoveStatus submitCommand(MoveCommand command) {
+        MoveContext context = service.getParts().context();
+        return callReplica(result -> context.submitCommand(command, status -> {
+            if (status == null) {
+                result.completeExceptionally(Refusals.createError(
+                        Refusal.NO_LEADER, "no leader committed the step in time; the request is safe to repeat"));
+            } else {
+                result.complete(status);
+            }
+        }));
+    }
+
+    private <T> T callReplica(Consumer<CompletableFuture<T>> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        service.scheduleTask(0, () -> call.accept(result));
+        return Futures.waitForResult(result);
+    }
+
+    private record Barrier(MoveContext context, long deadlineNanos, CompletableFuture<SlotTable> result)
+            implements ReadSubmission {
+        @Override
+        public long getNamespaceHash() {
+            return ALL_NAMESPACES;
+        }
+
+        @Override
+        public long getMinIndex() {
+            return RecallRequest.LINEARIZABLE;
+        }
+
+        @Override
+        public boolean namesIndex(LongPredicate condition) {
+            return false;
+        }
+
+        @Override
+        public boolean mayHaveDueMemory(long timeMs) {
+            return false;
+        }
+
+        @Override
+        public long getDeadlineNanos() {
+            return deadlineNanos;
+        }
+
+        @Override
+        public void allow() {
+            result.complete(context.getTable());
+        }
+
+        @Override
+        public void refuse(Refusal refusal) {
+            result.completeExceptionally(Refusals.getError(refusal));
+        }
+    }
+}
