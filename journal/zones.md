@@ -47,12 +47,14 @@ already spread keeps its grouping, because its author may have paired racks too.
 
 ## What a drain does not do
 
-- It cannot hurry clients, only wait for their requests to end. Java clients learn of it with their next discovery, up to 30 s later, and a stock
-  client that is pinned to an address never does. Closing their connections would be faster, but fails the requests of clients that do not retry. The nodes keep answering, and
+- It cannot hurry stock clients, and one that is pinned to an address never leaves. Closing their connections would fail the requests of those that do not retry. The nodes keep answering, and
   SIGTERM drains them as before.
-- It cannot return before that discovery either. The first version returned after any second without a request on the zone's nodes, and `ZoneCommandTest` then saw a
+- The first version returned after any second without a request on the zone's nodes, and `ZoneCommandTest` then saw a
   request on a drained node in the next second. Counting the client's attempts by node showed why: a client that does not know of the drain yet sends most recalls to
-  one node, and to the others only trials and hedges, at times none in half a second. It also changes that node as its round trips vary. The command now waits 32 s before
-  it looks for an idle second, also if there is no client. A refresh at each redirect was rejected: a zone without a leader causes none.
+  one node, and to the others only trials and hedges, at times none in half a second. The second version (5c78ca37) waited 32 s for the clients' periodic discovery, also without any client.
+  A refresh at each redirect was rejected: a zone without a leader causes none.
+- Now a drained node ends each connection that has named a relaymem library, after its next command. Both clients retry, and read the zones in every handshake. The check is one comparison of references for each
+  command; closing idle connections too would need a timer, or a registry across the loops between which connections move. The command waits 3 s before it looks for an idle second. A client that was silent on
+  those nodes all that time can still send one request there, which is answered, or retried elsewhere if the node has stopped.
 - A drained node is left out of `CLUSTER SLOTS` through the mask of unavailable nodes. That mask is ignored when it covers a majority, so draining
   two of three zones moves no stock client.

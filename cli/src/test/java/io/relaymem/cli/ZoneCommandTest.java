@@ -1,5 +1,6 @@
 package io.relaymem.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +14,7 @@ import io.relaymem.cluster.admin.AdminResponse;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.cluster.zone.IdleNodes;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,7 +32,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Gives zones to a running fleet of two clusters, and drains one. */
 class ZoneCommandTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration CLIENT_REFRESH_PERIOD = Duration.ofSeconds(30);
 
     @TempDir
     private static Path directory;
@@ -102,15 +103,40 @@ class ZoneCommandTest {
         assertThat(listClusterValues("tolerates_zone_loss")).containsExactly("true", "true");
     }
 
+    @ParameterizedTest
+    @CsvSource({"relaymem-java, true", "redis-py, false"})
+    void drainedNodeEndsOnlyTheEarlierConnectionsOfRelaymemClients(String library, boolean isClosed)
+            throws IOException {
+        try (Socket earlier = connectAs(library)) {
+            cluster.getAdmin(1).post("/v1/zones", "{\"drained_zones\":[\"a\"]}").requireSuccess();
+            try (Socket later = connectAs(library)) {
+                for (Socket socket : List.of(earlier, later)) {
+                    socket.getOutputStream().write("ECHO first\r\nECHO second\r\nQUIT\r\n".getBytes(UTF_8));
+                    String replies = new String(socket.getInputStream().readAllBytes(), UTF_8);
+
+                    assertThat(replies).contains("first");
+                    assertThat(replies.contains("second")).isEqualTo(socket.equals(later) || !isClosed);
+                }
+            }
+        } finally {
+            cluster.getAdmin(1).post("/v1/zones", "{\"drained_zones\":[]}").requireSuccess();
+        }
+    }
+
+    private static Socket connectAs(String library) throws IOException {
+        Socket socket = new Socket(cluster.getNode(1).host(), cluster.getNode(1).respPort());
+        socket.getOutputStream().write(("CLIENT SETINFO LIB-NAME " + library + "\r\n").getBytes(UTF_8));
+        assertThat(socket.getInputStream().readNBytes(5)).asString().isEqualTo("+OK\r\n");
+        return socket;
+    }
+
     @Test
     void drainMovesLeadersAndClientsWithoutAFailedRequestAndSurvivesARestart() {
         cluster.getAdmin(1).transferLeadership(1);
         try (JavaClientLoad load = new JavaClientLoad(cluster)) {
             load.waitForWrites();
-            long startNanos = System.nanoTime();
             ProgramResult drain = runFleet("drain", "--zone=a");
 
-            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(CLIENT_REFRESH_PERIOD);
             assertThat(drain.requireOutput()).containsPattern("\na +2 +0 +yes");
             assertThat(drain.errorOutput()).doesNotContain("still answers requests");
             int leaderId = cluster.waitForLeader(TIMEOUT);

@@ -33,8 +33,8 @@ public final class FleetZones {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(3);
 
-    /** Clients refresh the topology every 30 s, and a refresh itself takes time. */
-    private static final Duration CLIENT_REFRESH_TIME = Duration.ofSeconds(32);
+    /** A node ends each relaymem client's connection at its next command, and the client then rereads the zones within this time. */
+    private static final Duration CLIENT_REFRESH_TIME = Duration.ofSeconds(3);
 
     private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(40);
 
@@ -100,7 +100,6 @@ public final class FleetZones {
         }
         progress.accept("Waiting %d to %d s for the clients to leave zone %s"
                 .formatted(CLIENT_REFRESH_TIME.toSeconds(), CLIENT_TIMEOUT.toSeconds(), zone));
-        // Before its refresh, a client can leave a node idle for seconds and then select it again.
         Polling.sleepFor(CLIENT_REFRESH_TIME);
         return IdleNodes.waitUntilIdle(nodesByName, CLIENT_TIMEOUT.minus(CLIENT_REFRESH_TIME));
     }

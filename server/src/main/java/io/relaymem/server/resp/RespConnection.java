@@ -39,6 +39,7 @@ public final class RespConnection extends ClientConnection {
     private final RespSession session;
 
     private final ReleaseDetector releaseDetector;
+    private final DrainNotice drainNotice;
     private boolean refreshingShards;
     private int uncountedProbeBytes;
 
@@ -52,6 +53,7 @@ public final class RespConnection extends ClientConnection {
         session = new RespSession(identity, requests);
         this.statusSource = statusSource;
         this.fleet = fleet;
+        drainNotice = new DrainNotice(statusSource);
         releaseDetector = new ReleaseDetector(
                 () -> statusSource.getUsageService().getOutdatedClients().addConnection(channel));
         dimension = statusSource.getConfig().settings().dimension();
@@ -112,6 +114,9 @@ public final class RespConnection extends ClientConnection {
             return;
         }
         releaseDetector.observeCommand(arguments);
+        if (drainNotice.isDue(arguments)) {
+            closeAfterReplies();
+        }
         RespFormat format = session.createFormat();
         try {
             RequestKind kind = RespRequestParser.findKind(arguments);
