@@ -3,11 +3,14 @@ package io.relaymem.cluster;
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.move.FleetDeployment;
+import io.relaymem.cluster.move.SlotMover;
 import io.relaymem.cluster.zone.LocalZones;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** A {@link LocalFleet} whose clusters change. Its nodes all read one fleet file. */
@@ -72,6 +75,27 @@ public final class LocalDeployment implements FleetDeployment {
         LocalCluster.findCluster(directory.getCluster(cluster.name()).root()).ifPresent(removed -> {
             removed.stop();
             removed.destroy();
+        });
+    }
+
+    /**
+     * Precedes the creation of the lost cluster in {@code path}, if a fleet whose slots have moved lists it. Afterwards no move from
+     * it can complete, and the fleet file has the slots that it must own.
+     */
+    public static void prepareRecreation(Path path, Consumer<String> progress) {
+        ClusterDirectory cluster = new ClusterDirectory(path);
+        FleetDirectory.findEntry(cluster).ifPresent(lost -> {
+            FleetDirectory fleet = FleetDirectory.ofCluster(cluster);
+            FleetMap map = fleet.readMap();
+            Predicate<String> isPresent = name -> fleet.getCluster(name).hasCluster();
+            if (map.hasMovableSlots()
+                    && map.clusters().stream().map(FleetCluster::name).anyMatch(isPresent)) {
+                LocalDeployment deployment = new LocalDeployment(LocalFleet.open(fleet.root()));
+                List<ClusterAdmin> others = deployment.listAdmins().stream()
+                        .filter(other -> isPresent.test(other.getName()))
+                        .toList();
+                new SlotMover(deployment, others, progress).refuseIncomingMoves(lost.name()::equals);
+            }
         });
     }
 }

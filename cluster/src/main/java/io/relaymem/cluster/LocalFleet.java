@@ -188,7 +188,10 @@ public final class LocalFleet {
     private static List<ClusterAdmin> createAdmins(FleetDirectory directory, FleetMap map, Credentials credentials) {
         return map.clusters().stream()
                 .map(cluster -> new ClusterAdmin(
-                        cluster, findClusterId(directory, cluster).orElse(UNREADABLE_CLUSTER_ID), credentials))
+                        cluster,
+                        findClusterId(directory, cluster).orElse(UNREADABLE_CLUSTER_ID),
+                        credentials,
+                        map.hasMovableSlots()))
                 .toList();
     }
 

@@ -21,8 +21,11 @@ public record RestoreTarget(String clusterName, List<SlotRange> slots) {
         if (owner == null) {
             requireOwnNamespaces(backup, expected);
         } else if (!owner.equals(expected)) {
+            String advice = owner.clusterName().equals(clusterName)
+                    ? "; use a backup from after the last move, or restore the whole fleet"
+                    : "";
             throw new ClusterException(
-                    "%s is a backup of %s, but this is %s".formatted(backup.path(), owner, expected));
+                    "%s is a backup of %s, but this is %s%s".formatted(backup.path(), owner, expected, advice));
         }
     }
 

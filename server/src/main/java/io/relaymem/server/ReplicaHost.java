@@ -22,6 +22,7 @@ import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
@@ -445,6 +446,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                                     config.settings().dimension(),
                                     config.settings().maxMemoryBytes())
                             .toSettings(),
+                    SlotTable.UNINITIALIZED,
                     fileMaxMemoryBytes,
                     tokenStatus,
                     transport.getCredentialStatus(),
@@ -457,6 +459,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                 loaded.getReplica().getProgress(),
                 loaded.getEngine().getStatistics(),
                 loaded.getEngine().getSettings(),
+                loaded.getEngine().getSlotTable(),
                 fileMaxMemoryBytes,
                 tokenStatus,
                 transport.getCredentialStatus(),

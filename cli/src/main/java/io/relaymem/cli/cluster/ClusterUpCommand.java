@@ -9,6 +9,7 @@ import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.ClusterRestorer;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.LocalDeployment;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.server.config.SlotRange;
@@ -52,6 +53,7 @@ final class ClusterUpCommand implements Runnable {
         ClusterOptions.Builder defaults = ClusterOptions.builder();
         boolean hasCluster = LocalCluster.isClusterDirectory(directory.getPath());
         if (!hasCluster) {
+            LocalDeployment.prepareRecreation(directory.getPath(), output::printProgress);
             zones.validateZones(creation.applyTo(LocalFleet.createDefaultOptions(directory.getPath()))
                     .build()
                     .nodeCount());

@@ -7,17 +7,23 @@ import io.relaymem.cli.option.DirectoryOption;
 import io.relaymem.cli.option.ZonesOption;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.ClusterRestorer;
+import io.relaymem.cluster.FleetBackup;
+import io.relaymem.cluster.LocalDeployment;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.ClusterHealth;
 import io.relaymem.cluster.fleet.MigrationPolicy;
 import io.relaymem.cluster.fleet.NodeInitializer;
+import io.relaymem.cluster.move.SlotMover;
+import io.relaymem.cluster.move.SlotReport;
 import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.cluster.upgrade.FleetRollout;
 import io.relaymem.cluster.upgrade.UpgradeFinalization;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.storage.snapshot.BackupFile;
+import io.relaymem.storage.snapshot.BackupHeader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +46,10 @@ import picocli.CommandLine.Option;
             FleetDrainCommand.class,
             FleetSetZonesCommand.class,
             FleetBalanceLeadersCommand.class,
+            FleetAddClusterCommand.class,
+            FleetRebalanceCommand.class,
+            FleetMoveSlotsCommand.class,
+            FleetRemoveClusterCommand.class,
             FleetSetCommand.class
         })
 public final class FleetCommand {
@@ -52,9 +62,25 @@ public final class FleetCommand {
             @Mixin DirectoryOption directory,
             @Option(names = "--clusters", paramLabel = "COUNT", description = "Required for a new fleet.") @Nullable
                     Integer clusterCount,
+            @Option(
+                            names = "--restore",
+                            paramLabel = "DIRECTORY",
+                            description =
+                                    "Creates the fleet from the output of `fleet backup`, with its clusters and slots.")
+                    @Nullable
+                    Path backupDirectory,
             @Mixin ClusterCreationOptions creation,
             @Mixin ZonesOption zones,
             @Mixin ReportOutput output) {
+        if (backupDirectory != null) {
+            FleetBackup backup = new FleetBackup(backupDirectory);
+            BackupHeader header =
+                    backup.getFile(backup.readShares().getFirst().clusterName()).readHeader();
+            zones.validateZones(creation.createBuilder().build().nodeCount());
+            backup.restoreFleet(
+                    directory.getPath(),
+                    creation.applyTo(ClusterRestorer.createDefaultOptions(directory.getPath(), header)));
+        }
         if (LocalFleet.isFleetDirectory(directory.getPath())) {
             creation.requireRequestedSecurity(LocalFleet.open(directory.getPath())
                     .getClusters()
@@ -70,6 +96,9 @@ public final class FleetCommand {
                 Objects.requireNonNullElse(clusterCount, 0),
                 creation.createBuilder(),
                 output::printProgress);
+        if (backupDirectory != null) {
+            new SlotMover(new LocalDeployment(fleet), fleet.listAdmins(), output::printProgress).abortMoves();
+        }
         if (clusterCount != null && clusterCount != fleet.getClusters().size()) {
             output.printWarning("--clusters was ignored: an existing fleet keeps its clusters");
         }
@@ -127,6 +156,34 @@ public final class FleetCommand {
                         .map(ClusterAdmin::openAllNodes)
                         .toList(),
                 output);
+    }
+
+    @Command(
+            name = "slots",
+            description = "Shows the slots that each cluster owns, their bytes, and the running moves.")
+    void printSlots(
+            @ArgGroup(multiplicity = "1") FleetLocation location,
+            @Mixin SkipOption skip,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        List<SlotReport> reports =
+                ClusterAdmin.mapClusters(skip.removeSkipped(location.listAdmins(credentials)), SlotReport::fetchReport);
+        output.printRows(
+                "clusters",
+                List.of("name", "slot_count", "bytes", "slots", "move"),
+                reports.stream().map(SlotReport::toRow).toList());
+    }
+
+    @Command(
+            name = "abort-moves",
+            description = "Ends each running move of slots, unless its target already owns them.")
+    void abortMoves(
+            @ArgGroup(multiplicity = "1") FleetLocation location,
+            @Mixin SkipOption skip,
+            @Mixin CredentialOptions credentials,
+            @Mixin ReportOutput output) {
+        location.openMover(skip, credentials, output).abortMoves();
+        printSlots(location, skip, credentials, output);
     }
 
     @Command(name = "down", description = "Stops all nodes of a fleet on this machine and keeps their data.")

@@ -5,6 +5,7 @@ import io.relaymem.cli.option.DataOptions;
 import io.relaymem.cli.option.ZonesOption;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.cluster.FleetBackup;
 import io.relaymem.cluster.fleet.FleetConfigurator;
 import io.relaymem.cluster.fleet.HostsFile;
 import io.relaymem.server.config.FleetMap;
@@ -69,6 +70,13 @@ final class FleetConfigureCommand implements Runnable {
             description = "Sends tokens and memories unencrypted, for a network that encrypts by itself.")
     private boolean withoutTls;
 
+    @Option(
+            names = "--restore",
+            paramLabel = "DIRECTORY",
+            description =
+                    "Gives the clusters the names and slots of this fleet backup, for `fleet init-node --restore`.")
+    private @Nullable Path backupDirectory;
+
     @Mixin
     private ReportOutput output = new ReportOutput();
 
@@ -85,7 +93,10 @@ final class FleetConfigureCommand implements Runnable {
                 /* maxConnections= */ null);
         List<HostsFile.Host> hosts = HostsFile.readHosts(hostsFile);
         FleetMap map = new FleetConfigurator(nodeCount, basePort, dataDirectory, settings, !withoutTls)
-                .writeFiles(hosts, outputDirectory.toAbsolutePath());
+                .writeFiles(
+                        hosts,
+                        backupDirectory == null ? null : new FleetBackup(backupDirectory),
+                        outputDirectory.toAbsolutePath());
         ZonesOption.warnAboutFewZones(
                 hosts.stream()
                         .map(HostsFile.Host::zone)

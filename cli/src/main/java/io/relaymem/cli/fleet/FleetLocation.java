@@ -1,12 +1,20 @@
 package io.relaymem.cli.fleet;
 
 import io.relaymem.api.Credentials;
+import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.LocalDeployment;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fleet.ClusterAdmin;
+import io.relaymem.cluster.fleet.DeploymentDirectory;
+import io.relaymem.cluster.fleet.HostsFile;
+import io.relaymem.cluster.fleet.RemoteDeployment;
+import io.relaymem.cluster.move.FleetDeployment;
+import io.relaymem.cluster.move.SlotMover;
 import io.relaymem.cluster.security.CredentialOptions;
+import io.relaymem.cluster.support.NodeShellCommand;
 import io.relaymem.server.config.SettingsChange;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,6 +58,30 @@ final class FleetLocation {
         return file == null
                 ? Optional.of(LocalFleet.open(Objects.requireNonNull(directory), overrides))
                 : LocalFleet.findFleet(file, overrides);
+    }
+
+    /** {@code newHosts} and {@code command} are only for separate machines. */
+    FleetDeployment openDeployment(
+            CredentialOptions credentials,
+            List<HostsFile.Host> newHosts,
+            @Nullable NodeShellCommand command,
+            ReportOutput output) {
+        Optional<LocalFleet> fleet = findLocalFleet(credentials.readOptions());
+        if (fleet.isPresent() && command != null) {
+            throw new ClusterException("--command is only for a fleet on separate machines");
+        }
+        return fleet.<FleetDeployment>map(LocalDeployment::new)
+                .orElseGet(() -> new RemoteDeployment(
+                        new DeploymentDirectory(requireFile()),
+                        credentials.readCredentials(),
+                        newHosts,
+                        command,
+                        output::printProgress));
+    }
+
+    SlotMover openMover(SkipOption skip, CredentialOptions credentials, ReportOutput output) {
+        FleetDeployment deployment = openDeployment(credentials, List.of(), null, output);
+        return new SlotMover(deployment, skip.removeSkipped(deployment.listAdmins()), output::printProgress);
     }
 
     /** Returns the fleet file of a fleet that is not local. */

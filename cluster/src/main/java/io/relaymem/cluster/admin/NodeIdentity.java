@@ -11,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  * The node that a command expects at an address. Another node, or another cluster, may have taken that address.
  *
  * @param clusterId null if the command has only a fleet file, which records no id
+ * @param slots null if they may have changed
  */
 public record NodeIdentity(
-        String clusterName, @Nullable String clusterId, List<SlotRange> slots, int nodeId, int nodeCount) {
+        String clusterName,
+        @Nullable String clusterId,
+        @Nullable List<SlotRange> slots,
+        int nodeId,
+        int nodeCount) {
     public static NodeIdentity fromConfig(NodeConfig config, int nodeId) {
         return new NodeIdentity(
                 config.clusterName(),
@@ -37,6 +42,9 @@ public record NodeIdentity(
         if (json.path("nodes").size() != nodeCount) {
             return Optional.of("reports a cluster of %d nodes, but the file lists %d"
                     .formatted(json.path("nodes").size(), nodeCount));
+        }
+        if (slots == null || json.path("has_moved_slots").asBoolean()) {
+            return Optional.empty();
         }
         String expectedSlots = SlotRange.formatSlots(slots);
         // Nodes of earlier releases report no slots.

@@ -38,8 +38,10 @@ import org.jspecify.annotations.Nullable;
  * Operates one cluster of a fleet through its HTTP ports alone, so its nodes may run on any machine.
  *
  * @param clusterId the id that its nodes must report; if it is null, the one that a majority of them report
+ * @param hasMovableSlots whether its nodes may report other slots than those of {@code cluster}, as a loading node does after a move
  */
-public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Credentials credentials)
+public record ClusterAdmin(
+        FleetCluster cluster, @Nullable String clusterId, Credentials credentials, boolean hasMovableSlots)
         implements MigrationTarget {
     /** Long enough for a second attempt after a node was paused during the first. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(45);
@@ -50,9 +52,13 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
     /** Limits the open sockets of a command that queries a whole fleet. */
     public static final int QUERY_CONCURRENCY = 100;
 
+    public ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Credentials credentials) {
+        this(cluster, clusterId, credentials, false);
+    }
+
     public static List<ClusterAdmin> listAdmins(FleetMap map, Credentials credentials) {
         return map.clusters().stream()
-                .map(cluster -> new ClusterAdmin(cluster, null, credentials))
+                .map(cluster -> new ClusterAdmin(cluster, null, credentials, map.hasMovableSlots()))
                 .toList();
     }
 
@@ -72,7 +78,10 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
                 .toList();
         List<SlotRange> slots = SlotRange.parseSlots(json.path("slots").asText(SlotRange.ALL.toString()));
         return new ClusterAdmin(
-                new FleetCluster(json.path("cluster").asText(), slots, nodes), status.getClusterId(), credentials);
+                new FleetCluster(json.path("cluster").asText(), slots, nodes),
+                status.getClusterId(),
+                credentials,
+                json.path("has_moved_slots").asBoolean());
     }
 
     public static List<ClusterHealth> queryFleetHealth(List<ClusterAdmin> clusters) {
@@ -247,7 +256,7 @@ public record ClusterAdmin(FleetCluster cluster, @Nullable String clusterId, Cre
         return new NodeIdentity(
                 cluster.name(),
                 expectedId,
-                cluster.slots(),
+                hasMovableSlots ? null : cluster.slots(),
                 nodeId,
                 cluster.nodes().size());
     }

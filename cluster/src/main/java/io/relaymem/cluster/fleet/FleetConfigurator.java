@@ -1,8 +1,10 @@
 package io.relaymem.cluster.fleet;
 
+import com.google.common.collect.Streams;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.cluster.FleetBackup;
 import io.relaymem.cluster.FleetShare;
 import io.relaymem.cluster.fleet.HostsFile.Host;
 import io.relaymem.cluster.security.SecurityDirectory;
@@ -29,6 +31,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a list of hosts into the files of a fleet with one node on each host. It contacts no host.
@@ -49,9 +52,9 @@ public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory,
         }
     }
 
-    /** Writes the fleet file, the operator's credentials, and one directory for each host. */
-    public FleetMap writeFiles(List<Host> hosts, Path outputDirectory) {
-        FleetMap map = createMap(hosts);
+    /** Writes the fleet file, the operator's credentials, and one directory for each host. A {@code backup} gives the clusters its names and slots. */
+    public FleetMap writeFiles(List<Host> hosts, @Nullable FleetBackup backup, Path outputDirectory) {
+        FleetMap map = backup == null ? createMap(hosts) : assignShares(createMap(hosts), backup.readShares());
         try {
             // New cluster ids and secrets would lock a running fleet out of its own data.
             if (Files.exists(outputDirectory) && !PathUtils.isEmptyDirectory(outputDirectory)) {
@@ -94,6 +97,18 @@ public record FleetConfigurator(int nodeCount, int basePort, Path dataDirectory,
             throw ClusterException.fromIoFailure("write to " + outputDirectory, e);
         }
         return cluster;
+    }
+
+    private static FleetMap assignShares(FleetMap map, List<FleetShare> shares) {
+        if (shares.size() != map.clusters().size()) {
+            throw new ClusterException("the backup has %d clusters, but the hosts form %d"
+                    .formatted(shares.size(), map.clusters().size()));
+        }
+        return FleetMap.ofMovableSlots(Streams.zip(
+                        shares.stream(),
+                        map.clusters().stream(),
+                        (share, cluster) -> new FleetCluster(share.clusterName(), share.slots(), cluster.nodes()))
+                .toList());
     }
 
     private FleetMap createMap(List<Host> hosts) {

@@ -8,13 +8,20 @@ import io.relaymem.cluster.admin.AdminException;
 import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.server.config.FleetCluster;
+import io.relaymem.server.config.FleetMap;
+import io.relaymem.server.config.FleetMembership;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.PathChecks;
+import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.security.NodeRestorer;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.WitnessDirectory;
 import io.relaymem.storage.file.LocalDisk;
 import io.relaymem.storage.snapshot.BackupFile;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,10 +54,22 @@ public final class NodeInitializer {
         if (backup == null) {
             NodeStorage.formatDirectory(new LocalDisk(), config.toStorageConfig(), hardState, _ -> {});
         } else {
-            new RestoreTarget(config.clusterName(), config.listSlots()).requireOwnBackup(backup);
+            new RestoreTarget(config.clusterName(), findCurrentSlots(config)).requireOwnBackup(backup);
             backup.readHeader().requireDimension(config.settings().dimension());
             NodeRestorer.restoreBackup(config.toStorageConfig(), hardState, backup);
         }
+    }
+
+    /** Once slots have moved, only the fleet file tells which ones the cluster must have. */
+    private static List<SlotRange> findCurrentSlots(NodeConfig config) {
+        return Optional.ofNullable(config.fleet())
+                .map(FleetMembership::file)
+                .filter(PathChecks::isPresent)
+                .map(FleetMap::readFile)
+                .filter(FleetMap::hasMovableSlots)
+                .flatMap(map -> map.findCluster(config.clusterName()))
+                .map(FleetCluster::slots)
+                .orElse(config.listSlots());
     }
 
     /** A mark spreads to all peers, so one above the cluster's version would finalize its upgrade. */

@@ -15,13 +15,15 @@ import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.SlotRange;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -78,11 +80,26 @@ public final class SlotMover {
         publishOwners();
     }
 
-    /** Ends every move that its target has not completed. */
+    /** Ends every move that its target has not completed, also one whose source is lost. */
     public void abortMoves() {
+        var _ = ClusterAdmin.mapClusters(clusters, cluster -> {
+            var _ = cluster.postCommand("/v1/slots/abort", JsonNodeFactory.instance.objectNode());
+            return waitForMove(cluster);
+        });
+        refuseIncomingMoves(_ -> true);
+    }
+
+    /** Makes the clusters commit that they will complete no move from a source that {@code isLost}, and then updates the fleet file. */
+    public void refuseIncomingMoves(Predicate<String> isLost) {
         var _ = ClusterAdmin.mapClusters(
-                clusters, cluster -> cluster.postCommand("/v1/slots/abort", JsonNodeFactory.instance.objectNode()));
-        settleMoves();
+                clusters,
+                cluster -> SlotReport.fetchReport(cluster).listSourceNames().stream()
+                        .filter(isLost)
+                        .map(name -> cluster.postCommand(
+                                "/v1/slots/abort",
+                                JsonNodeFactory.instance.objectNode().put("from", name)))
+                        .toList());
+        publishOwners();
     }
 
     public FleetLoad measureLoad() {
@@ -177,26 +194,35 @@ public final class SlotMover {
         }
     }
 
-    /** A slot that no contacted cluster owns keeps its entry in the file. A fleet that has never changed is left as it is. */
+    /** A fleet that has never changed is left as it is. */
     private void publishOwners() {
         List<SlotReport> reports = ClusterAdmin.mapClusters(clusters, SlotReport::fetchReport);
-        deployment.updateMap(map -> {
-            FleetMap updated = map;
-            for (SlotReport report : reports) {
-                BitSet gainedSlots = report.getOwnedSlots();
-                gainedSlots.andNot(SlotRange.toBitSet(
-                        map.findCluster(report.getClusterName()).orElseThrow().slots()));
-                if (!gainedSlots.isEmpty()) {
-                    updated = updated.withMovedSlots(SlotRange.fromBitSet(gainedSlots), report.getClusterName());
-                }
-            }
-            return updated;
-        });
+        deployment.updateMap(map -> applyReports(map, reports));
         if (FleetMap.readFile(deployment.getFleetFile()).hasMovableSlots()) {
             ObjectNode hints = JsonNodeFactory.instance.objectNode();
             reports.stream().map(SlotReport::listOwnerHints).forEach(hints.putArray("ranges")::addAll);
             var _ = ClusterAdmin.mapClusters(clusters, cluster -> cluster.postCommand("/v1/slots/owners", hints));
         }
+    }
+
+    /** For a slot that no contacted cluster owns, the latest hint decides if it names another cluster, and otherwise the file. */
+    private static FleetMap applyReports(FleetMap map, List<SlotReport> reports) {
+        Set<String> contactedNames =
+                reports.stream().map(SlotReport::getClusterName).collect(Collectors.toSet());
+        FleetMap updated = map;
+        for (JsonNode hint : reports.stream()
+                .flatMap(SlotReport::streamForeignRanges)
+                .sorted(Comparator.comparingLong(range -> range.path("version").asLong()))
+                .toList()) {
+            String owner = hint.get("owner").asText();
+            if (!contactedNames.contains(owner) && map.findCluster(owner).isPresent()) {
+                updated = updated.withMovedSlots(List.of(SlotReport.parseRange(hint)), owner);
+            }
+        }
+        for (SlotReport report : reports) {
+            updated = updated.withMovedSlots(SlotRange.fromBitSet(report.getOwnedSlots()), report.getClusterName());
+        }
+        return map.hasMovableSlots() || !Arrays.equals(updated.buildSlotTable(), map.buildSlotTable()) ? updated : map;
     }
 
     private void requireNoOutdatedClients() {

@@ -65,6 +65,19 @@ public record SlotReport(JsonNode json) {
                         move.hasNonNull("problem") ? "; " + move.get("problem").asText() : ""));
     }
 
+    /** Returns the clusters from which this one has begun to copy slots. */
+    List<String> listSourceNames() {
+        return json.path("incoming").findValuesAsText("from");
+    }
+
+    /** Returns the ranges that this cluster does not own, but whose {@code owner} at their {@code version} it knows. */
+    Stream<JsonNode> streamForeignRanges() {
+        return json.path("ranges")
+                .valueStream()
+                .filter(range -> range.hasNonNull("owner")
+                        && !range.path("state").asText().equals("owned"));
+    }
+
     String getLastFailure() {
         return json.path("last_failure").asText("it was aborted");
     }
@@ -75,7 +88,7 @@ public record SlotReport(JsonNode json) {
                 .filter(range -> range.path("state").asText().equals(state));
     }
 
-    private static SlotRange parseRange(JsonNode range) {
+    static SlotRange parseRange(JsonNode range) {
         return parseBounds(range.path("slots"));
     }
 

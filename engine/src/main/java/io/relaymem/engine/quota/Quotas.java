@@ -6,7 +6,6 @@ import io.relaymem.engine.format.Mutation;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.store.EngineState;
-import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.SummarySection;
 import java.nio.ByteBuffer;
@@ -149,10 +148,10 @@ public final class Quotas implements SummarySection {
 
     private PrefixTotal countTotal(byte[] prefix) {
         PrefixTotal total = new PrefixTotal();
-        for (MemoryStore memories : state.getStores()) {
-            UsageScan.visitNamespaces(
-                    memories, prefix, usage -> total.addBytes(memories.getPartition(), usage.bytes()));
-        }
+        // All writes wait for this.
+        state.getStores().parallelStream()
+                .forEach(memories -> UsageScan.visitNamespaces(
+                        memories, prefix, usage -> total.addBytes(memories.getPartition(), usage.bytes())));
         return total;
     }
 }

@@ -44,6 +44,10 @@ public record FleetMap(@Nullable Integer version, List<FleetCluster> clusters) {
         return new FleetMap(VERSION, clusters);
     }
 
+    public static FleetMap ofMovableSlots(List<FleetCluster> clusters) {
+        return new FleetMap(MOVABLE_VERSION, clusters);
+    }
+
     /** Reads {@code file}, or throws a {@link ConfigException} that names the key or line at fault. */
     public static FleetMap readFile(Path file) {
         return RecordFiles.readRecord(file, FleetMap.class, _ -> {});

@@ -3,6 +3,7 @@ package io.relaymem.server.config;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.engine.move.SlotTable;
 import io.relaymem.storage.ClusterParameters;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.StorageLimits;
@@ -57,9 +58,14 @@ public record NodeConfig(
         }
     }
 
-    /** Returns the hash slots that this node's cluster owns. */
+    /** Returns the hash slots with which this node's cluster was created. */
     public List<SlotRange> listSlots() {
         return fleet == null ? List.of(SlotRange.ALL) : fleet.slots();
+    }
+
+    /** Returns the slots that the cluster owns according to its replicated {@code table}, in the form of {@link SlotRange#formatSlots}. */
+    public String formatOwnedSlots(SlotTable table) {
+        return SlotRange.formatSlots(table.isInitialized() ? SlotRange.fromBitSet(table.getOwnedSlots()) : listSlots());
     }
 
     public NodeAddress getNode(int id) {

@@ -11,8 +11,8 @@ import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.consensus.request.CompactionOutcome;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.StorageCommands;
+import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.request.Refusals;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.security.TokenStore;
@@ -85,13 +85,23 @@ final class StorageEndpoints {
     private void sendOutcome(
             HttpExchange exchange, CompactionOutcome outcome, MigrationOutcome.@Nullable Checked digests) {
         switch (outcome) {
-            case CompactionOutcome.Done done -> exchange.sendJson(200, renderResult(done, digests));
+            case CompactionOutcome.Done done -> {
+                SlotTable table = replica.getEngine().getSlotTable();
+                if (table.ownershipIndex() > done.index()) {
+                    exchange.sendError(new RequestException(
+                            ErrorCode.REPLICA_BEHIND,
+                            "slots moved while the snapshot was written; repeat the request"));
+                } else {
+                    exchange.sendJson(200, renderResult(done, table, digests));
+                }
+            }
             case CompactionOutcome.Failed(String reason) ->
                 exchange.sendError(new RequestException(ErrorCode.OVERLOADED, reason + "; see the node's log"));
         }
     }
 
-    private String renderResult(CompactionOutcome.Done done, MigrationOutcome.@Nullable Checked digests) {
+    private String renderResult(
+            CompactionOutcome.Done done, SlotTable table, MigrationOutcome.@Nullable Checked digests) {
         NodeConfig config = statusSource.getConfig();
         ObjectNode result = JsonNodeFactory.instance
                 .objectNode()
@@ -99,7 +109,7 @@ final class StorageEndpoints {
                 .put("index", done.index())
                 .put("cluster_id", config.clusterId().toString())
                 .put("cluster", config.clusterName())
-                .put("slots", SlotRange.formatSlots(config.listSlots()))
+                .put("slots", config.formatOwnedSlots(table))
                 .put("dimension", config.settings().dimension())
                 .put("max_memory_bytes", replica.getEngine().getStatistics().maxMemoryBytes())
                 // A string, because many JSON libraries round 64-bit integers.

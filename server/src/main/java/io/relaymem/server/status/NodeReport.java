@@ -4,6 +4,7 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.engine.format.Settings;
+import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.security.CredentialStatus;
 import io.relaymem.server.security.TokenStatus;
@@ -21,6 +22,7 @@ public record NodeReport(
         ReplicaProgress progress,
         EngineStatistics engine,
         Settings settings,
+        SlotTable slotTable,
         long fileMaxMemoryBytes,
         TokenStatus tokens,
         CredentialStatus credentials,
@@ -34,6 +36,7 @@ public record NodeReport(
                 progress,
                 engine,
                 settings,
+                slotTable,
                 fileMaxMemoryBytes,
                 tokens,
                 credentials,

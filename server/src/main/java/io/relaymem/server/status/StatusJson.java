@@ -11,7 +11,6 @@ import io.relaymem.consensus.view.RestoreStatus;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.SettingsChange;
-import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.zone.Zones;
 import java.util.HexFormat;
 import java.util.List;
@@ -40,7 +39,8 @@ public final class StatusJson {
                 .put("applied_index", report.progress().appliedIndex());
         putFenceAndLayers(status, report.view());
         status.put("cluster_id", report.config().clusterId().toString())
-                .put("slots", SlotRange.formatSlots(report.config().listSlots()))
+                .put("slots", report.config().formatOwnedSlots(report.slotTable()))
+                .put("has_moved_slots", report.slotTable().isInitialized())
                 .put("message_format_version", report.progress().versions().getMessageFormatVersion())
                 .put("build", BuildInfo.getBuild())
                 .put("started_at_ms", BuildInfo.getStartTimeMs())
