@@ -8,11 +8,8 @@ relaymem=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../relaymem
 mkdir "$directory"
 
 # All nodes map one archive of their classes, at the same address, instead of each loading its own copy.
-RELAYMEM_NODE_JVM_OPTIONS=-XX:ArchiveClassesAtExit=classes.jsa \
-  "$relaymem" cluster up --dir "$directory/training" --nodes 3 --phase raft --base-port "${BASE_PORT:-7400}"
-"$relaymem" cluster down --dir "$directory/training"
-class_archive=$(readlink -e "$directory/training/node1/classes.jsa")
-export RELAYMEM_NODE_JVM_OPTIONS="-XX:SharedArchiveFile=$class_archive -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0"
+"$relaymem" class-archive
+export RELAYMEM_NODE_JVM_OPTIONS="-XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0"
 
 trap '"$relaymem" fleet down --dir "$directory/fleet"' EXIT
 "$relaymem" fleet up --dir "$directory/fleet" --clusters "${CLUSTER_COUNT:-80}" --base-port "${BASE_PORT:-7400}" --max-memory 48m

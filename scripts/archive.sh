@@ -42,6 +42,7 @@ build_archive() {
   name=${version_line// /-}-linux-$(uname -m)
   rm -rf "$staging_directory"
   assemble_distribution "$staging_directory/$name"
+  "$staging_directory/$name/bin/relaymem" class-archive >/dev/null
   tar --create --gzip --owner=0 --group=0 --exclude=__pycache__ --file "$PROJECT_DIRECTORY/target/$name.tar.gz" \
     --directory "$staging_directory" "$name"
   printf '%s\n' "$PROJECT_DIRECTORY/target/$name.tar.gz"

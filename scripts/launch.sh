@@ -12,6 +12,35 @@ choose_heap_options() {
   done
 }
 
+# Writes the parsed classes of a node beside the jar $1, and prints that file's path. See journal/restart-time.md.
+build_class_archive() (
+  local jar_file=$1 archive_file=${1%.jar}.jsa directory java=("$JAVA_HOME/bin/java" "@$NODE_JVM_OPTIONS_FILE")
+  if (($# > 1)); then
+    echo "Usage: relaymem class-archive"
+    echo "Stores the parsed classes beside the jar, so that nodes start sooner."
+    [[ $2 == --help || $2 == -h ]]
+    return
+  fi
+  if [[ ! -w $(dirname "$jar_file") ]]; then
+    echo "relaymem: cannot write to $(dirname "$jar_file"); run this command as its owner" >&2
+    return 1
+  fi
+  directory=$(mktemp --directory --tmpdir=/dev/shm relaymem-training.XXXXXX)
+  trap 'rm -rf "$directory" "$archive_file.$$"' EXIT
+  cd "$directory" || return
+  if ! {
+    "${java[@]}" -XX:DumpLoadedClassList=classes -Dlogback.configurationFile=io/relaymem/cluster/node-logback.xml \
+      -cp "$jar_file" io.relaymem.cluster.ClassListTraining &&
+      "${java[@]}" -Xshare:dump -XX:SharedClassListFile=classes "-XX:SharedArchiveFile=$archive_file.$$" -cp "$jar_file"
+  } &>output; then
+    echo "relaymem: cannot build the class archive: $(tail -n 1 output)" >&2
+    return 1
+  fi
+  # The JVM would refuse a partly written file.
+  mv --force "$archive_file.$$" "$archive_file"
+  printf '%s\n' "$archive_file"
+)
+
 launch_command() {
   local command=${1:-} module=cli jar_file jvm_options heap_options
   # The peers' libraries and the embedding model have their own jars.
@@ -23,9 +52,14 @@ launch_command() {
   # Arguments and paths are UTF-8. With no locale, or one that is not installed, the JVM would decode them as ASCII.
   export LC_ALL=C.UTF-8
   case $command in
+    class-archive)
+      build_class_archive "$jar_file" "${@:2}"
+      return
+      ;;
     node)
       read -ra jvm_options <<<"${RELAYMEM_NODE_JVM_OPTIONS:-}"
       read -ra heap_options <<<"$(choose_heap_options "$jar_file" "${jvm_options[@]}")"
+      [[ ! -f ${jar_file%.jar}.jsa ]] || heap_options+=("-XX:SharedArchiveFile=${jar_file%.jar}.jsa")
       jvm_options=("@$NODE_JVM_OPTIONS_FILE" "${heap_options[@]}" "${jvm_options[@]}")
       ;;
     # A recompilation or a concurrent collector on the generator's CPUs would count as latency of the cluster.

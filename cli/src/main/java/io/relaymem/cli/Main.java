@@ -24,13 +24,16 @@ import io.relaymem.cli.usage.QuotaCommand;
 import io.relaymem.cli.usage.UsageCommand;
 import io.relaymem.cluster.option.ArgumentRules;
 import io.relaymem.consensus.view.Phase;
+import io.relaymem.server.NodeMain;
 import io.relaymem.simulator.SimulateCommand;
 import io.relaymem.verification.chaos.ChaosCommand;
 import io.relaymem.verification.check.CheckHistoryCommand;
 import io.relaymem.verification.demo.DemoCommand;
 import io.relaymem.verification.powerloss.PowerLossCommand;
+import java.io.File;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -43,6 +46,7 @@ import picocli.CommandLine.Model.OptionSpec;
         description = "A replicated memory database for assistant agents.",
         footer = {
             "  mcp               Serves one namespace to an agent, as an MCP server.",
+            "  class-archive     Stores the parsed classes, so that nodes start sooner.",
             "Only in a checkout:",
             "  test              Checks the format, lints, and runs all tests.",
             "  archive           Builds an archive with its own Java runtime.",
@@ -85,6 +89,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // Building the model of all commands would delay a node's restart by a second.
+        if (arguments.length == 3
+                && arguments[0].equals("node")
+                && arguments[1].equals("--config")
+                && new File(arguments[2]).isFile()) {
+            System.exit(NodeMain.run(Path.of(arguments[2])));
+        }
         // JSON is UTF-8 in every locale.
         System.exit(createCommandLine()
                 .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))

@@ -37,7 +37,7 @@ class DistributionTest {
         programDirectory = Files.createDirectory(directory.resolve("bin"));
         String script = """
                 cp -a "$1" "$2"
-                ln -s "$2/bin/relaymem" $(type -P bash dirname readlink setsid taskset sh) "$3"
+                ln -s "$2/bin/relaymem" $(type -P bash dirname readlink setsid taskset sh mktemp mv rm tail) "$3"
                 """;
         ProgramResult.runProgram(new ProcessBuilder(
                         "bash",
@@ -53,6 +53,7 @@ class DistributionTest {
     @Test
     void bundledRuntimeServesASecuredCluster() {
         Path directory = fixture.getDirectory();
+        String classArchive = runInstalledCommand("class-archive").strip();
         runInstalledCommand(
                 "cluster",
                 "up",
@@ -72,6 +73,10 @@ class DistributionTest {
         assertThat(ProcessHandle.of(cluster.getNode(1).pid())
                         .flatMap(process -> process.info().command()))
                 .contains(installation.resolve("runtime/bin/java").toString());
+        assertThat(classArchive).startsWith(installation.toString());
+        assertThat(Path.of("/proc/" + cluster.getNode(1).pid() + "/maps"))
+                .content()
+                .contains(classArchive);
     }
 
     @Test

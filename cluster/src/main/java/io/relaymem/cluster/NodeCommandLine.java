@@ -4,6 +4,7 @@ import io.relaymem.server.config.LoopSizing;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,8 +74,14 @@ final class NodeCommandLine {
             command.addAll(DELAYED_OPTIMIZATION_OPTIONS);
             command.addAll(rescaleThresholds(defaultOptions));
         }
+        String classPath = buildClassPath();
+        // `relaymem class-archive` writes it. The JVM accepts it for any class path that starts with its jar.
+        String classArchive = classPath.split(File.pathSeparator, 2)[0].replaceFirst("(\\.jar)?$", ".jsa");
+        if (Files.isRegularFile(Path.of(classArchive))) {
+            command.add("-XX:SharedArchiveFile=" + classArchive);
+        }
         command.addAll(overrides);
-        command.addAll(List.of("-cp", buildClassPath(), MAIN_CLASS, "--config", configFile.toString()));
+        command.addAll(List.of("-cp", classPath, MAIN_CLASS, "--config", configFile.toString()));
         return command;
     }
 

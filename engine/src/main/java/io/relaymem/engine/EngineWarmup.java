@@ -26,6 +26,7 @@ public final class EngineWarmup implements RecallSink {
     /** A search takes several times longer without C2, and several times less with it. */
     private static final long COMPILED_SEARCH_NANOS = 100_000;
 
+    private static final int SNAPSHOT_BLOCK_BYTES = 64 << 10;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
     private static final Duration TIMEOUT = Duration.ofMillis(1_500);
 
@@ -48,6 +49,10 @@ public final class EngineWarmup implements RecallSink {
             for (int count = 0; count < TRIGGERING_SEARCH_COUNT; count++) {
                 var _ = warmup.measureSearchNanos(engine);
             }
+            // The first base and the first delta link classes for 19 and 13 ms, while all partitions wait.
+            encodeSnapshot(engine);
+            warmup.applyWrite(engine, MEMORY_COUNT + 1);
+            encodeSnapshot(engine);
             long deadline = System.nanoTime() + TIMEOUT.toNanos();
             while (!warmup.isSearchFast(engine) && System.nanoTime() - deadline < 0) {
                 LockSupport.parkNanos(POLL_INTERVAL.toNanos());
@@ -68,6 +73,17 @@ public final class EngineWarmup implements RecallSink {
         ByteBuffer command = ByteBuffer.wrap(WriteCodec.encode(new WriteRequest(namespace, id, List.of(operation))));
 
         engine.applyWrite(1, index, 0, command, 0, command.limit());
+    }
+
+    private static void encodeSnapshot(MemoryEngine engine) {
+        EngineSnapshot snapshot = engine.beginSnapshot();
+        ByteBuffer block = ByteBuffer.allocate(SNAPSHOT_BLOCK_BYTES);
+        for (SnapshotPart part : snapshot.getParts()) {
+            while (!part.retained() && snapshot.read(block) >= 0) {
+                block.clear();
+            }
+        }
+        snapshot.commit();
     }
 
     /** The first search after a pause has cold caches. */
