@@ -229,7 +229,7 @@
   test: scenario.MinorityClocksTest#twoWrongWallClocksBesideTwoSilentNodesKeepTheOffset(int,long)
   edits:
     - in: consensus.time.SampleSet
-      from: "computeMedian(offsets, config.nodeCount(),"
+      from: "computeMedian(offsets, nodeCount,"
       to: "computeMedian(offsets, offsets.size(),"
 
 - name: downtime_of_first_reports
@@ -341,7 +341,7 @@
   test: scenario.MinorityClocksTest#returningNodesEndNoTtlThatASuspendedMajorityStarted
   edits:
     - in: consensus.time.TimeSupport
-      from: "behindCount < samples.config().getMajority()"
+      from: "behindCount < samples.getMajority()"
       to: "true"
 
 - name: unconfirmed_time_for_a_request_id

@@ -44,7 +44,7 @@
   edits:
     - in: consensus.handoff.DigestTable
       from: "digests.forEach((nodeId, digest) -> {"
-      to: "IntStream.rangeClosed(1, context.getNodeCount()).forEach(nodeId -> { Long digest = digests.getOrDefault(nodeId, majorityDigest.orElse(0L));"
+      to: "context.getMembership().listMembers().forEach(nodeId -> { Long digest = digests.getOrDefault(nodeId, majorityDigest.orElse(0L));"
 
 - name: dispute_ignored
   rule: A difference without a majority digest blocks the handoff

@@ -27,7 +27,7 @@
   test: scenario.DigestVerdictTest#equalDigestsOfAMinorityPassNoCheck
   edits:
     - in: consensus.handoff.MigrationRequests
-      from: "reportCount >= context.config().getMajority()"
+      from: "reportCount >= context.getMembership().getMajority()"
       to: "reportCount > 0"
 
 - name: no_periodic_check

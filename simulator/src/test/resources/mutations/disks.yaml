@@ -171,7 +171,7 @@
   test: scenario.ForkTest#minorityIsIgnoredButStopsNoNode
   edits:
     - in: consensus.recovery.ForkDetector
-      from: "nodeIds.size() >= context.config().getMajority()"
+      from: "nodeIds.size() >= context.getMembership().getMajority()"
       to: "nodeIds.size() >= 1"
 
 - name: restarted_node_serves_min_index

@@ -85,8 +85,8 @@
   test: scenario.ProbeTest#newLeaderConfirmsNothingBeforeItsFirstCommit
   edits:
     - in: consensus.state.ReportPublisher
-      from: "computeContextHash(), isEstablishedLeader(),"
-      to: "computeContextHash(), state.isLeader(state.getDurableEnd().layer()),"
+      from: "voterMask(), isEstablishedLeader(),"
+      to: "voterMask(), state.isLeader(state.getDurableEnd().layer()),"
 
 - name: probe_commit_published_late
   rule: A leader publishes a commit before it applies it

@@ -4,6 +4,7 @@ import io.relaymem.consensus.apply.Applier;
 import io.relaymem.consensus.apply.BackgroundFreeing;
 import io.relaymem.consensus.apply.SlotReads;
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.election.Election;
 import io.relaymem.consensus.election.HandoffPreparation;
@@ -17,6 +18,9 @@ import io.relaymem.consensus.handoff.MigrationRequests;
 import io.relaymem.consensus.lease.LeaseRules;
 import io.relaymem.consensus.log.CommittedEntryConflictException;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.MembershipChange;
+import io.relaymem.consensus.membership.MembershipProposer;
+import io.relaymem.consensus.membership.MembershipRequests;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.RoundKind;
@@ -35,6 +39,7 @@ import io.relaymem.consensus.replication.Follower;
 import io.relaymem.consensus.replication.Leader;
 import io.relaymem.consensus.replication.SettingsRequests;
 import io.relaymem.consensus.request.MaintenanceOutcome;
+import io.relaymem.consensus.request.MembershipRequest;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReadSubmission;
@@ -85,6 +90,8 @@ public final class Replica {
     private final MigrationRequests migrationRequests;
     private final SettingsRequests settingsRequests;
     private final ClusterUpgrade upgrade;
+    private final MembershipProposer membershipProposer;
+    private final MembershipRequests membershipRequests;
     private final Rejoin rejoin;
     private final Applier applier;
     private final SlotReads slotReads;
@@ -102,7 +109,7 @@ public final class Replica {
 
     /** Creates the replica of one process start. {@code incarnation} must be random and not 0. */
     public Replica(ReplicaConfig config, RecoveredState recovered, long incarnation, ReplicaPorts ports) {
-        context = new ReplicaContext(config, incarnation, this::createEnvelope, ports);
+        context = new ReplicaContext(config, incarnation, this::createEnvelope, this::getMembership, ports);
         state = recovered.toReplicaState(context);
         peers = new PeerTable(state);
         timeConfirmation = new TimeConfirmation(context, peers.getClock());
@@ -122,7 +129,10 @@ public final class Replica {
         handoff =
                 new Handoff(state, raftLeader, stepDuration, candidates -> transferLeadership(Layer.RAFT, candidates));
 
-        controlRequests = new ControlRequests(state, this::getLeader, this::isHandoffReady);
+        membershipProposer =
+                new MembershipProposer(state, peers, raftLeader, () -> transferLeadership(Layer.RAFT, _ -> true));
+        controlRequests =
+                new ControlRequests(state, this::getLeader, this::isHandoffReady, membershipProposer::proposeChange);
         digests = new DigestTable(state, controlRequests);
         settingsRequests = new SettingsRequests(context, controlRequests);
         migrationRequests = new MigrationRequests(state, peers, controlRequests, digests);
@@ -133,6 +143,8 @@ public final class Replica {
         diskGenerations = new DiskGenerationTracker(state, this::discardReplies, reads::refuseWaitingReads);
         forks = new ForkDetector(state);
         rejoin = new Rejoin(state, controlRequests, diskGenerations);
+        replacements = new Replacements(state, peers, this::onPeerReplaced);
+        membershipRequests = new MembershipRequests(state, peers, controlRequests, reads::submit);
         applier = new Applier(
                 state,
                 writes,
@@ -140,11 +152,12 @@ public final class Replica {
                 digests,
                 migrationRequests,
                 settingsRequests,
+                replacements,
                 idleActions,
                 snapshots::requireFullSnapshot);
         slotReads = new SlotReads(state, peers.getClock(), snapshots::isLoading);
         views = new ViewPublisher(state, peers, this::getLeader, snapshots);
-        replacements = new Replacements(state, peers, this::onPeerReplaced);
+
         transfers = new LeadershipTransfers(state, peers, this::transferLeadership);
         handoffPreparation = new HandoffPreparation(context, transfers, stepDuration);
         nextTimersNanos = context.getNowNanos();
@@ -341,6 +354,16 @@ public final class Replica {
         replacements.replaceMachine(request, views.getView(), callback);
     }
 
+    /** Adds or removes a node. The outcome follows once this node has applied the change. */
+    public void changeMembership(MembershipRequest request, Consumer<MaintenanceOutcome> callback) {
+        membershipRequests.submitRequest(request, callback);
+    }
+
+    /** Appends {@code change} if this node leads and the change is safe now. */
+    public void proposeMembership(MembershipChange change) {
+        membershipProposer.proposeChange(change);
+    }
+
     /** Moves the write authority to {@code targetId}, or to any other node if that is {@link ClusterView#NO_NODE}. */
     public void requestTransfer(int targetId, Consumer<MaintenanceOutcome> callback) {
         transfers.submitCommand(targetId, views.getView(), callback);
@@ -457,6 +480,10 @@ public final class Replica {
         return state;
     }
 
+    private Membership getMembership() {
+        return state.getMembership();
+    }
+
     private void updateClock() {
         peers.getClock()
                 .updateEstimates(
@@ -532,6 +559,8 @@ public final class Replica {
         migrationRequests.requestEntries();
         settingsRequests.requestEntries(nowNanos);
         upgrade.runTimers(nowNanos);
+        membershipRequests.runTimers(nowNanos);
+        membershipProposer.promoteLearner();
         transfers.requestTransfers(views.getView());
         snapshots.runTimers(nowNanos);
         writes.expireWrites(views.getView(), nowNanos);

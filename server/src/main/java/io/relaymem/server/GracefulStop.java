@@ -45,7 +45,7 @@ final class GracefulStop {
 
     /** Blocks for a bounded time. Meanwhile the node still replicates and votes. */
     void drainNode() {
-        NodeWarnings.findQuorumWarning(host.getConfig(), host.getView())
+        NodeWarnings.findQuorumWarning(host.getConfig(), host.getView(), host.getMembership())
                 .ifPresent(warning -> LOGGER.warn("This node stops although it {}", warning));
         resignLeadership();
         clientListeners.forEach(listener -> listener.close().awaitUninterruptibly(POLL_INTERVAL.toMillis()));

@@ -2,6 +2,7 @@ package io.relaymem.server;
 
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.Transport;
@@ -97,6 +98,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     private volatile @Nullable NodeCore core;
     private volatile long fileMaxMemoryBytes;
     private volatile boolean quarantined;
+    private volatile Membership membership;
     private volatile boolean isDiskMarked;
 
     /** Has the addresses of {@link #appliedGenerations}. */
@@ -114,6 +116,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         this.tokens = tokens;
         this.fileMaxMemoryBytes = config.settings().maxMemoryBytes();
         this.config = config;
+        this.membership = Membership.createInitial(config.nodes().size());
         this.loop = loop;
         restoreSourceId =
                 new RestoreSourceFile(config.dataDir(), config.clusterId().toString()).readSourceId();
@@ -127,13 +130,17 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         probeReports = new NodeReports(
                 config.clusterId(),
                 config.nodeId(),
-                config.nodes().size(),
                 () -> isLoaded() ? getReplica().serveProbe() : null,
                 this::getEngine);
     }
 
     void setFileMaxMemoryBytes(long value) {
         fileMaxMemoryBytes = value;
+    }
+
+    /** Returns the applied membership, or the initial one while the node loads. */
+    Membership getMembership() {
+        return membership;
     }
 
     void reloadCredentials() {
@@ -387,6 +394,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         }
         long waitNanos = replica.poll();
         quarantined = replica.getState().isQuarantined();
+        membership = replica.getState().getApplied().getMembership();
         if (!isDiskMarked && replica.getState().getHardState().diskVersion() == NodeVersions.NEWEST_VERSION) {
             isDiskMarked = true;
         }
@@ -440,6 +448,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
                                     NodeVersions.NEWEST_VERSION,
                                     NodeVersions.FIRST_VERSION,
                                     NodeVersions.FIRST_VERSION),
+                            membership,
                             List.of()),
                     new EngineStatistics(0, 0, 0, config.settings().maxMemoryBytes(), 0, 0, 0, 0, 0, 0),
                     EngineOptions.of(

@@ -6,9 +6,12 @@ import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.ExpirySlots;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.MembershipChange;
 import io.relaymem.consensus.log.Position;
+import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.recovery.Rejoin;
+import io.relaymem.consensus.recovery.Replacements;
 import io.relaymem.consensus.replication.SettingsRequests;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.IdleActions;
@@ -37,6 +40,7 @@ public final class Applier {
     private final MigrationRequests migrationRequests;
     private final SettingsRequests settingsRequests;
 
+    private final Replacements replacements;
     private final IdleActions idleActions;
     private final Runnable compactionListener;
 
@@ -47,6 +51,7 @@ public final class Applier {
             DigestTable digests,
             MigrationRequests migrationRequests,
             SettingsRequests settingsRequests,
+            Replacements replacements,
             IdleActions idleActions,
             Runnable compactionListener) {
         this.state = state;
@@ -59,6 +64,7 @@ public final class Applier {
         this.digests = digests;
         this.migrationRequests = migrationRequests;
         this.settingsRequests = settingsRequests;
+        this.replacements = replacements;
         this.idleActions = idleActions;
         this.compactionListener = compactionListener;
     }
@@ -172,6 +178,16 @@ public final class Applier {
     private void applyControlEntry(Layer layer, Entry entry) {
         switch (entry.getType()) {
             case REJOIN -> rejoin.onRejoinApplied(layer, entry.getKey());
+            case MEMBERSHIP -> {
+                MembershipChange change = MembershipChange.decode(entry);
+                applied.setMembership(change.next());
+                state.getContext()
+                        .reportEvent(
+                                ReplicaListener.Event.MEMBERSHIP_CHANGED,
+                                "voters=" + change.next().listVoters() + " learners="
+                                        + change.next().listLearners());
+                replacements.mergeGenerations(change.generations());
+            }
             case RAFT_ENABLED -> applied.enableRaft();
             case DIGEST_CHECK -> {
                 digests.onCheckApplied(applied.getClientIndex(), entry.getKey());

@@ -222,7 +222,7 @@ public final class Election {
 
     private void startPreVote() {
         preVoteId = context.ports().random().nextLong();
-        preVotes = new Quorum(context.config());
+        preVotes = new Quorum(context.getMembership());
         context.broadcast(
                 new Message.PreVote(layer, preVoteId, state.getLog(layer).getEnd()));
         onPreVoteReply(
@@ -233,6 +233,7 @@ public final class Election {
     private boolean isEligible() {
         return !state.isLeader(layer)
                 && state.mayLead()
+                && context.getMembership().isVoter(context.getNodeId())
                 && rules.canCampaign()
                 && state.getStatus(layer) != DiskStatus.STALE;
     }
@@ -274,7 +275,7 @@ public final class Election {
     private long takeRetryDelayNanos() {
         if (remainingFastRetryCount > 0) {
             remainingFastRetryCount--;
-            return context.getNodeCount() * getCampaignSpacingNanos();
+            return context.getMembership().highestId() * getCampaignSpacingNanos();
         }
         return timeouts.heartbeatNanos() + jitterNanos + 2 * stepDuration.getRoundTripNanos();
     }
@@ -285,7 +286,8 @@ public final class Election {
 
     /** The nodes campaign in the order of their ids after {@code leaderId}, so that they do not split the vote. */
     private long computeSuccessionDelayNanos(int leaderId) {
-        int rank = Math.floorMod(context.getNodeId() - leaderId, context.getNodeCount());
+        int rank = Math.floorMod(
+                context.getNodeId() - leaderId, context.getMembership().highestId());
         return rules.getCampaignDelayNanos() + rank * getCampaignSpacingNanos();
     }
 

@@ -65,7 +65,7 @@ public final class QuorumRound {
         this.roleLayer = state.getLayer(kind == RoundKind.GRANT ? Layer.LEGACY : Layer.RAFT);
         this.completionListener = completionListener;
         this.fetch = new LegacyFetch(state, kind);
-        this.quorum = new Quorum(context.config());
+        this.quorum = new Quorum(context.getMembership());
     }
 
     /** Creates this node's reply to a round, from its state after it granted or refused. */
@@ -130,7 +130,10 @@ public final class QuorumRound {
     }
 
     public void onReply(int nodeId, long incarnation, Message.RoundReply reply) {
-        if (!reply.granted() || !isInStage(Stage.COLLECTING, reply.roundId()) || replies.containsKey(nodeId)) {
+        if (!reply.granted()
+                || !context.getMembership().isVoter(nodeId)
+                || !isInStage(Stage.COLLECTING, reply.roundId())
+                || replies.containsKey(nodeId)) {
 
             return;
         }
@@ -217,7 +220,9 @@ public final class QuorumRound {
 
     /** Counts a deferred reply once another node has its entries, or once all nodes have replied and form no quorum without it. */
     private void countDeferredReplies() {
-        boolean isLastResort = !quorum.isReached() && replies.size() + deferredReplies.size() == context.getNodeCount();
+        boolean isLastResort = !quorum.isReached()
+                && replies.size() + deferredReplies.size()
+                        == context.getMembership().countVoters();
         deferredReplies.forEach((nodeId, reply) -> {
             if (isLastResort || !needsQuarantinedLog(reply.content)) {
                 countReply(nodeId, reply);
@@ -270,7 +275,7 @@ public final class QuorumRound {
 
     private void enterStage(Stage nextStage) {
         stage = nextStage;
-        quorum = new Quorum(context.config());
+        quorum = new Quorum(context.getMembership());
         progressNanos = context.getNowNanos();
     }
 

@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.stream.IntStream;
 
 /**
  * Derives verdicts from the nodes' digest reports, and records in the Raft log those that begin, repeat or end a difference.
@@ -62,8 +61,8 @@ public final class DigestTable {
         this.context = state.getContext();
         this.controlRequests = controlRequests;
         this.quarantine = new StateQuarantine(state);
-        this.recorded = new DigestVerdicts(context.getNodeCount());
-        this.known = new DigestVerdicts(context.getNodeCount());
+        this.recorded = new DigestVerdicts(context.config().initialNodeCount());
+        this.known = new DigestVerdicts(context.config().initialNodeCount());
         this.hasUncheckedDisk = state.getHardState().getLowestStatus() == DiskStatus.STALE;
         this.lastCheckNanos = context.getNowNanos();
         if (hasStoredVerdicts()) {
@@ -123,7 +122,7 @@ public final class DigestTable {
 
     /** Reports are sent once, so a differing node may have missed those of the majority. */
     public void notifyDifferingNodes() {
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+        for (int nodeId : context.getMembership().listMembers()) {
             Verdict verdict = getKnownVerdict(nodeId);
             if (verdict.result() == Result.DIFFERENT && nodeId != context.getNodeId()) {
                 context.send(nodeId, new Message.DigestConflict(verdict.generation(), verdict.index()));
@@ -174,7 +173,7 @@ public final class DigestTable {
     /** Returns whether the log lacks a verdict that matters to a handoff that has not begun. */
     public boolean hasUnrecordedVerdict() {
         boolean isUnrecorded = false;
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+        for (int nodeId : context.getMembership().listMembers()) {
             Verdict latest = getKnownVerdict(nodeId);
             Verdict logged = recorded.getVerdict(nodeId);
             isUnrecorded |= (latest.isBlocking() || logged.isBlocking()) && latest.supersedes(logged);
@@ -196,9 +195,8 @@ public final class DigestTable {
     }
 
     List<Integer> listUnresolvedNodes() {
-        return IntStream.rangeClosed(1, context.getNodeCount())
+        return context.getMembership().listMembers().stream()
                 .filter(nodeId -> getKnownVerdict(nodeId).isBlocking())
-                .boxed()
                 .toList();
     }
 
@@ -208,7 +206,7 @@ public final class DigestTable {
         Long ownDigest = digests.get(context.getNodeId());
         Optional<Long> majorityDigest = findMajorityDigest(digests);
         List<MigrationOutcome.NodeDigest> nodes = new ArrayList<>();
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+        for (int nodeId : context.getMembership().listMembers()) {
             Long digest = digests.get(nodeId);
             if (digest == null || ownDigest == null) {
                 nodes.add(new MigrationOutcome.NodeDigest(nodeId, MigrationOutcome.Comparison.UNVERIFIED, 0));
@@ -272,9 +270,13 @@ public final class DigestTable {
     }
 
     private Optional<Long> findMajorityDigest(Map<Integer, Long> digests) {
-        return digests.values().stream()
-                .filter(digest -> Collections.frequency(digests.values(), digest)
-                        >= context.config().getMajority())
+        List<Long> voterDigests = context.getMembership().listVoters().stream()
+                .filter(digests::containsKey)
+                .map(digests::get)
+                .toList();
+        return voterDigests.stream()
+                .filter(digest -> Collections.frequency(voterDigests, digest)
+                        >= context.getMembership().getMajority())
                 .findFirst();
     }
 

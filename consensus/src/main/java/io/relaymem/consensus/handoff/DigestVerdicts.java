@@ -1,5 +1,6 @@
 package io.relaymem.consensus.handoff;
 
+import io.relaymem.consensus.config.ReplicaConfig;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -39,8 +40,12 @@ final class DigestVerdicts {
 
     private final Verdict[] verdicts;
 
-    DigestVerdicts(int nodeCount) {
-        verdicts = new Verdict[nodeCount];
+    /** The number of encoded verdicts. It grows only for the id of an added node. */
+    private int verdictCount;
+
+    DigestVerdicts(int initialNodeCount) {
+        verdictCount = initialNodeCount;
+        verdicts = new Verdict[ReplicaConfig.MAX_NODE_COUNT];
         Arrays.fill(verdicts, Verdict.NONE);
     }
 
@@ -55,20 +60,21 @@ final class DigestVerdicts {
     void mergeVerdict(int nodeId, Verdict verdict) {
         if (verdict.supersedes(getVerdict(nodeId))) {
             verdicts[nodeId - 1] = verdict;
+            verdictCount = Math.max(verdictCount, nodeId);
         }
     }
 
     /** Merges a result of {@link #encode}. */
     void mergeEncoded(ByteBuffer input) {
-        for (int nodeId = 1; nodeId <= verdicts.length; nodeId++) {
+        for (int nodeId = 1; nodeId <= verdicts.length && input.hasRemaining(); nodeId++) {
             mergeVerdict(nodeId, new Verdict(input.getInt(), input.getLong(), Result.values()[input.get()]));
         }
     }
 
     @SuppressWarnings("EnumOrdinal") // The ordinal is the format.
     byte[] encode() {
-        ByteBuffer output = ByteBuffer.allocate(verdicts.length * Verdict.ENCODED_BYTES);
-        for (Verdict verdict : verdicts) {
+        ByteBuffer output = ByteBuffer.allocate(verdictCount * Verdict.ENCODED_BYTES);
+        for (Verdict verdict : Arrays.copyOf(verdicts, verdictCount)) {
             output.putInt(verdict.generation).putLong(verdict.index).put((byte) verdict.result.ordinal());
         }
         return output.array();

@@ -230,9 +230,10 @@ public final class MigrationRequests {
                         && peers.isReachable(node.nodeId(), nowNanos));
         long reportCount = result.nodes().stream()
                 .filter(node -> node.comparison() != MigrationOutcome.Comparison.UNVERIFIED)
+                .filter(node -> context.getMembership().isVoter(node.nodeId()))
                 .count();
         // Equal digests of a minority prove nothing.
-        boolean isConclusive = reportCount >= context.config().getMajority()
+        boolean isConclusive = reportCount >= context.getMembership().getMajority()
                 || !result.unresolvedNodeIds().isEmpty();
         boolean isRecent =
                 nowNanos - request.appliedNanos < 2 * context.getTimeouts().holdNanos();
@@ -243,7 +244,7 @@ public final class MigrationRequests {
                 ? result
                 : new MigrationOutcome.Unavailable(
                         Refusal.NO_QUORUM,
-                        "only " + reportCount + " of " + context.getNodeCount()
+                        "only " + reportCount + " of " + context.getMembership().countVoters()
                                 + " nodes reported a digest; repeat the check");
     }
 

@@ -122,6 +122,16 @@ public final class EntryLog {
         return 0;
     }
 
+    /** Returns the index of the last membership entry above {@code previousIndex}, or 0. */
+    public long findLastMembership(long previousIndex) {
+        for (int i = controlEntries.size() - 1; i >= 0 && controlEntries.get(i).index > previousIndex; i--) {
+            if (controlEntries.get(i).type == EntryType.MEMBERSHIP) {
+                return controlEntries.get(i).index;
+            }
+        }
+        return 0;
+    }
+
     /**
      * Returns an index, at least the base, at or after the last write to the namespace through {@code maxIndex}. The
      * search for a tighter bound stops at {@code minIndex}.

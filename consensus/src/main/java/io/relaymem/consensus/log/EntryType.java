@@ -27,5 +27,7 @@ public enum EntryType {
     /** An operator's change of the state machine's settings, which is its payload. */
     SETTINGS_CHANGE,
     /** A Raft entry whose payload tells which nodes have a digest difference that blocks the handoff. */
-    DIGEST_VERDICTS
+    DIGEST_VERDICTS,
+    /** A Raft entry after the fence, whose {@link MembershipChange} counts from when it is appended. */
+    MEMBERSHIP
 }

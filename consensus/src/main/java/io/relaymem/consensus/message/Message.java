@@ -109,14 +109,19 @@ public sealed interface Message {
     /** Asks for the durable end position, and for the last write to each of {@code namespaceHashes}. */
     record Barrier(long roundId, long[] namespaceHashes) implements Message {}
 
-    /** Answers a {@link Barrier}. Only a leader that has committed an entry of its epoch sets {@code leaderCommit}. */
+    /**
+     * Answers a {@link Barrier}. Only a leader that has committed an entry of its epoch sets {@code leaderCommit}.
+     *
+     * @param voterMask the voters of the sender's latest durable membership, or 0 for those of the initial one
+     */
     record BarrierReply(
             long roundId,
             DiskStatus status,
             Position durableEnd,
             @Nullable Position leaderCommit,
             long clusterTimeMs,
-            List<Position> lastWrites)
+            List<Position> lastWrites,
+            int voterMask)
             implements Message {}
 
     /** Asks the leader of {@code layer} for a control entry, unless its log has it above {@code appliedIndex}. */

@@ -59,7 +59,8 @@ public final class MessageCodec {
         APPEND_PROGRESS,
         KNOWN_VERDICTS,
         TIME_REQUEST,
-        TIME_REPLY
+        TIME_REPLY,
+        BARRIER_REPLY_WITH_VOTERS
     }
 
     private MessageCodec() {}
@@ -138,14 +139,7 @@ public final class MessageCodec {
         switch (message) {
             case Message.Barrier request ->
                 out.putEnum(Tag.BARRIER).putLong(request.roundId()).putLongs(request.namespaceHashes());
-            case Message.BarrierReply reply ->
-                out.putEnum(Tag.BARRIER_REPLY)
-                        .putLong(reply.roundId())
-                        .putEnum(reply.status())
-                        .putPosition(reply.durableEnd())
-                        .putOptionalPosition(reply.leaderCommit())
-                        .putLong(reply.clusterTimeMs())
-                        .putPositions(reply.lastWrites());
+            case Message.BarrierReply reply -> encodeBarrierReply(reply, out);
             case Message.Append append ->
                 out.putEnum(Tag.APPEND)
                         .putLong(append.epoch())
@@ -301,6 +295,19 @@ public final class MessageCodec {
         }
     }
 
+    private static void encodeBarrierReply(Message.BarrierReply reply, MessageWriter out) {
+        out.putEnum(reply.voterMask() == 0 ? Tag.BARRIER_REPLY : Tag.BARRIER_REPLY_WITH_VOTERS)
+                .putLong(reply.roundId())
+                .putEnum(reply.status())
+                .putPosition(reply.durableEnd())
+                .putOptionalPosition(reply.leaderCommit())
+                .putLong(reply.clusterTimeMs())
+                .putPositions(reply.lastWrites());
+        if (reply.voterMask() != 0) {
+            out.putInt(reply.voterMask());
+        }
+    }
+
     private static void encodeForwardReply(Message.ForwardReply reply, MessageWriter out) {
         long forwardId = reply.forwardId();
         switch (reply.outcome()) {
@@ -319,16 +326,18 @@ public final class MessageCodec {
     }
 
     private static Message decodeMessage(MessageReader in) {
-        return switch (in.getEnum(TAGS)) {
+        Tag tag = in.getEnum(TAGS);
+        return switch (tag) {
             case BARRIER -> new Message.Barrier(in.getLong(), in.getLongs());
-            case BARRIER_REPLY ->
+            case BARRIER_REPLY, BARRIER_REPLY_WITH_VOTERS ->
                 new Message.BarrierReply(
                         in.getLong(),
                         in.getStatus(),
                         in.getPosition(),
                         in.getBoolean() ? in.getPosition() : null,
                         in.getLong(),
-                        in.getPositions());
+                        in.getPositions(),
+                        tag == Tag.BARRIER_REPLY ? 0 : in.getInt());
             case APPEND ->
                 new Message.Append(
                         in.getLong(),

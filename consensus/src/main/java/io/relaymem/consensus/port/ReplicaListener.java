@@ -35,6 +35,7 @@ public interface ReplicaListener {
         WALL_CLOCK_STEPPED,
         ORIGIN_CONFLICT,
         FILES_COMPACTED,
-        DISK_MARKED
+        DISK_MARKED,
+        MEMBERSHIP_CHANGED
     }
 }

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.port;
 
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.LeaderHistory;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param position the last entry that the snapshot covers; a legacy position if {@code fence} is null
  * @param timestampMs the timestamp of that entry
  * @param wallOffsetMs what converts {@code timestampMs} to the wall clock
+ * @param membership null while the cluster has its initial one
  * @param history not part of the encoded form, so that neither the snapshot's id nor a backup includes it
  */
 public record SnapshotMetadata(
@@ -27,6 +29,7 @@ public record SnapshotMetadata(
         long wallOffsetMs,
         ClientNumbering numbering,
         int clusterVersion,
+        @Nullable Membership membership,
         LeaderHistory history) {
     private static final int VERSION_1_BYTES = 8 * Long.BYTES + 2;
 
@@ -35,6 +38,9 @@ public record SnapshotMetadata(
 
     /** Precedes a cluster version above the first. Version 1 or 2 follows that. */
     private static final long CLUSTER_VERSION_TAG = Long.MIN_VALUE + 3;
+
+    /** Precedes a changed membership, which follows the cluster version. */
+    private static final long MEMBERSHIP_TAG = Long.MIN_VALUE + 4;
 
     public SnapshotMetadata(
             Position position, long timestampMs, boolean raftEnabled, @Nullable Fence fence, boolean finalized) {
@@ -47,17 +53,27 @@ public record SnapshotMetadata(
                 0,
                 ClientNumbering.INITIAL,
                 NodeVersions.FIRST_VERSION,
+                null,
                 LeaderHistory.INITIAL);
     }
 
     public SnapshotMetadata withHistory(LeaderHistory value) {
         return new SnapshotMetadata(
-                position, timestampMs, raftEnabled, fence, finalized, wallOffsetMs, numbering, clusterVersion, value);
+                position,
+                timestampMs,
+                raftEnabled,
+                fence,
+                finalized,
+                wallOffsetMs,
+                numbering,
+                clusterVersion,
+                membership,
+                value);
     }
 
     /**
      * Returns the metadata with which a cluster starts from the backup {@code backupId}. Before the fence, Raft is disabled
-     * again, so that no fence can precede the jump.
+     * again, so that no fence can precede the jump. The membership is the new cluster's.
      */
     public SnapshotMetadata toRestored(long backupId) {
         ClientNumbering restored = numbering.withOrigin(new HistoryOrigin(getClientIndex(), backupId));
@@ -70,6 +86,7 @@ public record SnapshotMetadata(
                 wallOffsetMs,
                 restored,
                 clusterVersion,
+                null,
                 LeaderHistory.INITIAL);
     }
 
@@ -99,6 +116,7 @@ public record SnapshotMetadata(
     public int getEncodedSize() {
         return VERSION_1_BYTES
                 + (clusterVersion == NodeVersions.FIRST_VERSION ? 0 : Long.BYTES + 1)
+                + (membership == null ? 0 : Long.BYTES + Membership.ENCODED_BYTES)
                 + (fitsVersion1() ? 0 : 2 * Long.BYTES + numbering.getEncodedSize());
     }
 
@@ -106,6 +124,9 @@ public record SnapshotMetadata(
     public void encode(ByteBuffer output) {
         if (clusterVersion != NodeVersions.FIRST_VERSION) {
             output.putLong(CLUSTER_VERSION_TAG).put((byte) clusterVersion);
+        }
+        if (membership != null) {
+            membership.encode(output.putLong(MEMBERSHIP_TAG));
         }
         if (!fitsVersion1()) {
             numbering.encode(output.putLong(VERSION_2_TAG).putLong(wallOffsetMs));
@@ -122,6 +143,7 @@ public record SnapshotMetadata(
 
     public static SnapshotMetadata decode(ByteBuffer input) {
         int clusterVersion = skipTag(input, CLUSTER_VERSION_TAG) ? input.get() : NodeVersions.FIRST_VERSION;
+        Membership membership = skipTag(input, MEMBERSHIP_TAG) ? Membership.decode(input) : null;
         long wallOffsetMs = 0;
         ClientNumbering numbering = ClientNumbering.INITIAL;
         if (skipTag(input, VERSION_2_TAG)) {
@@ -143,6 +165,7 @@ public record SnapshotMetadata(
                 wallOffsetMs,
                 numbering,
                 clusterVersion,
+                membership,
                 LeaderHistory.INITIAL);
     }
 

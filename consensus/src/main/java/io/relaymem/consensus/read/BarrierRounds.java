@@ -1,5 +1,6 @@
 package io.relaymem.consensus.read;
 
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.state.ReplicaContext;
@@ -152,8 +153,8 @@ final class BarrierRounds {
         round.selectedMask = nodeMask;
         round.selectedNanos = nowNanos;
         round.deferredMask = 0;
-        int silentMask = nodeMask & ~round.reports.getReporterMask();
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+        int silentMask = nodeMask & state.getDurableMembership().voterMask() & ~round.reports.getReporterMask();
+        for (int nodeId = 1; nodeId <= ReplicaConfig.MAX_NODE_COUNT; nodeId++) {
             if (nodeId == context.getNodeId()) {
                 onReply(nodeId, ownReplyFactory.apply(createRequest()));
             } else if ((silentMask & (1 << nodeId)) != 0) {

@@ -19,23 +19,29 @@ final class EndBarrierRound {
             int nodeId, Position end, @Nullable Position leaderCommit) {}
 
     private final ReplicaState state;
-    private final int majority;
+
     private final long roundId;
 
     /** In the order of arrival. */
     private final List<Report> reports = new ArrayList<>();
 
+    private BarrierVoters voters;
     private @Nullable Position barrier;
 
     EndBarrierRound(ReplicaState state, long roundId) {
         this.state = state;
-        this.majority = state.getContext().config().getMajority();
+        this.voters = BarrierVoters.readLatest(state);
         this.roundId = roundId;
     }
 
     /** A request of a later round was also sent after this round's recalls arrived, so its reply counts. */
     void onReply(int nodeId, Message.BarrierReply reply) {
+        if (voters.reportedMask() != state.getReportedVoterMask()) {
+            voters = BarrierVoters.readLatest(state);
+            reports.clear();
+        }
         if (reply.roundId() - roundId >= 0
+                && voters.countsReply(nodeId, reply)
                 && reply.status() == DiskStatus.CURRENT
                 && (getReporterMask() & (1 << nodeId)) == 0) {
             reports.add(new Report(nodeId, reply.durableEnd(), reply.leaderCommit()));
@@ -60,7 +66,7 @@ final class EndBarrierRound {
     }
 
     int getFirstMajorityMask() {
-        return getNodeMask(Math.min(majority, reports.size()));
+        return getNodeMask(Math.min(voters.membership().getMajority(), reports.size()));
     }
 
     private int getNodeMask(int reportCount) {
@@ -75,6 +81,7 @@ final class EndBarrierRound {
         Position[] ends = new Position[reports.size()];
         Arrays.setAll(ends, index -> reports.get(index).end);
         Arrays.sort(ends);
+        int majority = voters.membership().getMajority();
         return ends.length >= majority ? lowerToLeaderCommit(ends[majority - 1]) : null;
     }
 

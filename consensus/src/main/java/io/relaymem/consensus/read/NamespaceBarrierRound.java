@@ -1,9 +1,8 @@
 package io.relaymem.consensus.read;
 
-import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
-import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,14 +17,14 @@ import java.util.TreeMap;
 final class NamespaceBarrierRound {
     private static final int MAX_NAMESPACE_COUNT = 4096;
 
-    private final ReplicaConfig config;
+    private final BarrierVoters voters;
     private final long roundId;
     private final Map<Long, List<BlockedRead>> readsByNamespace = new LinkedHashMap<>();
     private final Map<Integer, List<Position>> lastWritesByNode = new TreeMap<>();
 
-    NamespaceBarrierRound(ReplicaContext context, List<BlockedRead> reads) {
-        this.config = context.config();
-        this.roundId = context.ports().random().nextLong();
+    NamespaceBarrierRound(ReplicaState state, List<BlockedRead> reads) {
+        this.voters = BarrierVoters.readLatest(state);
+        this.roundId = state.getContext().ports().random().nextLong();
         for (BlockedRead read : reads) {
             if (readsByNamespace.size() < MAX_NAMESPACE_COUNT) {
                 readsByNamespace
@@ -47,11 +46,11 @@ final class NamespaceBarrierRound {
 
     /** Gives each recall the highest position of the majority that reported the lowest ones. */
     void onReply(int nodeId, Message.BarrierReply reply) {
-        if (reply.roundId() != roundId || reply.status() != DiskStatus.CURRENT) {
+        if (reply.roundId() != roundId || reply.status() != DiskStatus.CURRENT || !voters.countsReply(nodeId, reply)) {
             return;
         }
         lastWritesByNode.put(nodeId, reply.lastWrites());
-        if (lastWritesByNode.size() < config.getMajority()) {
+        if (lastWritesByNode.size() < voters.membership().getMajority()) {
             return;
         }
         int namespaceIndex = 0;
@@ -62,7 +61,7 @@ final class NamespaceBarrierRound {
             }
             reported.sort(null);
             for (BlockedRead read : reads) {
-                read.offerTarget(reported.get(config.getMajority() - 1));
+                read.offerTarget(reported.get(voters.membership().getMajority() - 1));
             }
             namespaceIndex++;
         }

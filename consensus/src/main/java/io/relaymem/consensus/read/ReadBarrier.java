@@ -1,5 +1,6 @@
 package io.relaymem.consensus.read;
 
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
@@ -69,7 +70,7 @@ public final class ReadBarrier {
         this.peers = peers;
         this.isLoadingSnapshot = isLoadingSnapshot;
         this.rounds = new BarrierRounds(state, peers.getRoundTrips(), this::createReply);
-        this.isPeerAhead = new boolean[context.getNodeCount() + 1];
+        this.isPeerAhead = new boolean[ReplicaConfig.MAX_NODE_COUNT + 1];
         this.namespaceRoundNanos = context.getNowNanos();
     }
 
@@ -261,7 +262,7 @@ public final class ReadBarrier {
         if (remainingNanos > 0) {
             return remainingNanos;
         }
-        namespaceRound = new NamespaceBarrierRound(context, blockedReads);
+        namespaceRound = new NamespaceBarrierRound(state, blockedReads);
         Message.Barrier request = namespaceRound.createRequest();
         namespaceRound.onReply(context.getNodeId(), createReply(request));
         context.broadcast(request);
@@ -283,7 +284,8 @@ public final class ReadBarrier {
                 state.getDurableEnd(),
                 findLeaderCommit(),
                 peers.getClock().readAnchorTimeMs(),
-                lastWrites);
+                lastWrites,
+                state.getReportedVoterMask());
     }
 
     /** A leader knows every commit of its epoch first, and those of earlier epochs once it has committed an entry. */

@@ -1,6 +1,7 @@
 package io.relaymem.consensus.recovery;
 
 import io.relaymem.consensus.config.DiskGenerations;
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.ReplicaListener;
@@ -54,7 +55,7 @@ public final class DiskGenerationTracker {
         DiskGenerations received = envelope.diskGenerations()
                 .resetReplacedMachines(
                         envelope.generations(), state.getHardState().generations());
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+        for (int nodeId = 1; nodeId <= ReplicaConfig.MAX_NODE_COUNT; nodeId++) {
             if (received.getGeneration(nodeId) > getRecordedGeneration(nodeId)) {
                 adoptGeneration(nodeId, received.getGeneration(nodeId), envelope.sender());
             }

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.recovery;
 
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
@@ -9,7 +10,6 @@ import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Separates nodes that have applied different entries, which happens only beyond the tolerated disk faults or after an
@@ -43,7 +43,7 @@ public final class ForkDetector {
         this.isHistoryAccepted = state.getHardState().legacyStatus() != DiskStatus.CURRENT;
         this.context = state.getContext();
         this.applied = state.getApplied();
-        this.conflictingIncarnations = new long[context.getNodeCount() + 1];
+        this.conflictingIncarnations = new long[ReplicaConfig.MAX_NODE_COUNT + 1];
     }
 
     /** Returns false if the sender of {@code envelope} is known to have another history. */
@@ -89,7 +89,9 @@ public final class ForkDetector {
      */
     public boolean mayHaveDiverged() {
         return (!isHistoryAccepted
-                        && Integer.bitCount(comparedNodes) < context.config().getMajority())
+                        && Integer.bitCount(
+                                        comparedNodes & context.getMembership().voterMask())
+                                < context.getMembership().getMajority())
                 || Arrays.stream(conflictingIncarnations).anyMatch(incarnation -> incarnation != 0);
     }
 
@@ -113,11 +115,10 @@ public final class ForkDetector {
                                 envelope.historyEnd().clientIndex(),
                                 applied.getClientIndex(),
                                 reason));
-        List<Integer> nodeIds = IntStream.rangeClosed(1, context.getNodeCount())
+        List<Integer> nodeIds = context.getMembership().listVoters().stream()
                 .filter(nodeId -> conflictingIncarnations[nodeId] != 0)
-                .boxed()
                 .toList();
-        if (nodeIds.size() >= context.config().getMajority()) {
+        if (nodeIds.size() >= context.getMembership().getMajority()) {
             String detail = ("node %d has diverged: nodes %s contradict entries that it applied through index %d."
                             + " Its files are kept, and may hold acknowledged writes that the cluster has lost."
                             + " To rejoin, move its data directory elsewhere and start it again")

@@ -1,6 +1,7 @@
 package io.relaymem.consensus.recovery;
 
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.request.MaintenanceOutcome;
@@ -46,16 +47,24 @@ public final class Replacements {
         if (received.equals(known)) {
             return true;
         }
+        mergeGenerations(received);
+        return !known.getGeneration(envelope.sender()).supersedes(received.getGeneration(envelope.sender()));
+    }
+
+    /** Throws {@link SupersededException} if {@code received} names a later machine for this node id. */
+    public void mergeGenerations(Generations received) {
+        Generations known = state.getHardState().generations();
         SupersededException.throwIfSuperseded(context.getNodeId(), known, received);
         adoptGenerations(known.merge(received));
-        return !known.getGeneration(envelope.sender()).supersedes(received.getGeneration(envelope.sender()));
     }
 
     /** Creates the next generation of a node id. The outcome follows once this node has it on disk. */
     public void replaceMachine(ReplacementRequest request, ClusterView view, Consumer<MaintenanceOutcome> callback) {
         int nodeId = request.nodeId();
         String quorumProblem = view.quorumProblem();
-        if (nodeId == context.getNodeId() || peers.isReachable(nodeId, context.getNowNanos())) {
+        if (!state.getMembership().isMember(nodeId)) {
+            callback.accept(new MaintenanceOutcome.Rejected("node " + nodeId + " is not a member; add it instead"));
+        } else if (nodeId == context.getNodeId() || peers.isReachable(nodeId, context.getNowNanos())) {
             callback.accept(new MaintenanceOutcome.Rejected(
                     "node " + nodeId + " is running; stop it before you replace its machine"));
         } else if (quorumProblem != null && !request.acceptsDataLoss() && !needsOnlyPresence()) {
@@ -74,7 +83,7 @@ public final class Replacements {
     private boolean needsOnlyPresence() {
         return Arrays.stream(Layer.values())
                 .allMatch(layer ->
-                        peers.countReachable(layer, context.getNowNanos()).hasMajorityPlusOne());
+                        peers.countReachable(layer, context.getNowNanos()).hasRequiredDisks());
     }
 
     private void adoptGenerations(Generations merged) {
@@ -83,7 +92,7 @@ public final class Replacements {
             return;
         }
         state.recordHardState(state.getHardState().withGenerations(merged));
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+        for (int nodeId = 1; nodeId <= ReplicaConfig.MAX_NODE_COUNT; nodeId++) {
             if (merged.getGeneration(nodeId).supersedes(known.getGeneration(nodeId))) {
                 replacementListener.accept(nodeId);
             }

@@ -1,9 +1,11 @@
 package io.relaymem.consensus.replication;
 
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.state.Quorum;
+import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.view.DiskStatus;
 import java.util.Arrays;
 import java.util.Map;
@@ -16,7 +18,7 @@ final class Acknowledgements {
 
     private record Progress(DiskStatus status, long receivedNanos) {}
 
-    private final ReplicaConfig config;
+    private final ReplicaContext context;
     private final EntryLog log;
     private final Acknowledgement[] latest;
 
@@ -32,15 +34,15 @@ final class Acknowledgements {
     private long quorumContactNanos;
     private long currentMajorityContactNanos;
 
-    Acknowledgements(ReplicaConfig config, EntryLog log, long electedNanos) {
-        this.config = config;
+    Acknowledgements(ReplicaContext context, EntryLog log, long electedNanos) {
+        this.context = context;
         this.log = log;
-        this.presenceNanos = new long[config.nodeCount()];
+        this.presenceNanos = new long[ReplicaConfig.MAX_NODE_COUNT];
         Arrays.fill(presenceNanos, electedNanos);
         this.unverifiedSinceNanos = electedNanos;
         this.quorumContactNanos = electedNanos;
         this.currentMajorityContactNanos = electedNanos;
-        this.latest = new Acknowledgement[config.nodeCount()];
+        this.latest = new Acknowledgement[ReplicaConfig.MAX_NODE_COUNT];
         Arrays.setAll(latest, slot -> new Acknowledgement(slot + 1, 0, DiskStatus.STALE, 0, electedNanos));
     }
 
@@ -125,7 +127,11 @@ final class Acknowledgements {
 
     /** Counts the nodes that acknowledged a request sent at or after {@code sinceNanos}. */
     Quorum countSince(long sinceNanos) {
-        Quorum quorum = new Quorum(config);
+        return countSince(context.getMembership(), sinceNanos);
+    }
+
+    Quorum countSince(Membership membership, long sinceNanos) {
+        Quorum quorum = new Quorum(membership);
         for (Acknowledgement acknowledgement : latest) {
             if (acknowledgement.sentNanos - sinceNanos >= 0) {
                 quorum.add(acknowledgement.nodeId, acknowledgement.status);
@@ -137,7 +143,7 @@ final class Acknowledgements {
     }
 
     private boolean hasQuorumAt(long index) {
-        Quorum quorum = new Quorum(config);
+        Quorum quorum = new Quorum(context.getMembership());
         for (Acknowledgement acknowledgement : latest) {
             if (acknowledgement.index >= index
                     && (acknowledgement.status != DiskStatus.UNVERIFIED || hasRejoinThrough(acknowledgement, index))) {

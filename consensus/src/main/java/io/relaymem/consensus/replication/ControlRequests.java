@@ -2,11 +2,14 @@ package io.relaymem.consensus.replication;
 
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.MembershipChange;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
+import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Lets any node have a control entry appended once, however often it repeats the request. */
@@ -14,11 +17,17 @@ public final class ControlRequests {
     private final ReplicaState state;
     private final Function<Layer, Leader> leaders;
     private final BooleanSupplier isHandoffReady;
+    private final Consumer<MembershipChange> membershipProposer;
 
-    public ControlRequests(ReplicaState state, Function<Layer, Leader> leaders, BooleanSupplier isHandoffReady) {
+    public ControlRequests(
+            ReplicaState state,
+            Function<Layer, Leader> leaders,
+            BooleanSupplier isHandoffReady,
+            Consumer<MembershipChange> membershipProposer) {
         this.state = state;
         this.leaders = leaders;
         this.isHandoffReady = isHandoffReady;
+        this.membershipProposer = membershipProposer;
     }
 
     /** Returns the layer whose next entry is part of the history. */
@@ -43,6 +52,10 @@ public final class ControlRequests {
     }
 
     public void onRequest(Message.ControlRequest request) {
+        if (request.type() == EntryType.MEMBERSHIP) {
+            membershipProposer.accept(MembershipChange.decode(ByteBuffer.wrap(request.payload())));
+            return;
+        }
         // An entry at or below the requester's applied index reached it inside a snapshot, so it needs another.
         if (state.isLeader(request.layer())
                 && state.getLog(request.layer())

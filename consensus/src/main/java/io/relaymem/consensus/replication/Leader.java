@@ -1,15 +1,18 @@
 package io.relaymem.consensus.replication;
 
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.log.Checksums;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.MembershipChange;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.consensus.numbering.RestoreJumps;
 import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.consensus.read.ReadBarrier;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.LayerState;
@@ -21,7 +24,6 @@ import io.relaymem.consensus.view.DiskStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 
 /** The leader's side of replication. Each layer has one instance, which is inactive while the node does not lead. */
@@ -51,18 +53,15 @@ public final class Leader {
         this.layerState = state.getLayer(layer);
         this.log = layerState.getLog();
         this.snapshots = snapshots;
-        this.acknowledgements = new Acknowledgements(context.config(), log, context.getNowNanos());
+        this.acknowledgements = new Acknowledgements(context, log, context.getNowNanos());
     }
 
     /** Starts to lead the current epoch. The start entry lets the entries of earlier epochs commit. */
     public void start() {
         state.setLeader(layer, context.getNodeId(), context.incarnation());
-        acknowledgements = new Acknowledgements(context.config(), log, context.getNowNanos());
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
-            if (nodeId != context.getNodeId()) {
-                streams.put(nodeId, new FollowerStream(state, peers, layer, nodeId, snapshots));
-            }
-        }
+        acknowledgements = new Acknowledgements(context, log, context.getNowNanos());
+        streams.clear();
+        updateStreams();
         appendJumpAfterRestore();
         startIndex = log.getLastIndex() + 1;
         commitProgressNanos = context.getNowNanos();
@@ -88,6 +87,11 @@ public final class Leader {
         appendControlEntry(EntryType.INDEX_JUMP, 0, jump.encode());
     }
 
+    public void appendMembershipChange(MembershipChange change) {
+        appendControlEntry(EntryType.MEMBERSHIP, change.next().revision(), change.encode());
+        updateStreams();
+    }
+
     /** Appends one entry for each of {@code writes}, in order. */
     public void appendWrites(List<WriteSubmission> writes) {
         long previousIndex = log.getLastIndex();
@@ -109,12 +113,13 @@ public final class Leader {
             return;
         }
         state.observeEpoch(layer, reply.epoch());
-        if (!state.isLeader(layer) || reply.epoch() != state.getEpoch(layer)) {
+        FollowerStream stream = streams.get(envelope.sender());
+        if (!state.isLeader(layer) || reply.epoch() != state.getEpoch(layer) || stream == null) {
             return;
         }
         // A stale node's log counts for no commit, so its download would only slow those that the first commit needs.
         boolean mayOfferSnapshot = reply.status() != DiskStatus.STALE || layerState.getCommitIndex() >= startIndex;
-        FollowerStream stream = Objects.requireNonNull(streams.get(envelope.sender()));
+
         // A quorum that needs this follower must not wait for a rewrite. The follower then compacts after its download.
         stream.setRequiredErasedIndex(hasCurrentQuorum ? envelope.erasedIndex() : 0);
         stream.onReply(reply, mayOfferSnapshot);
@@ -192,6 +197,7 @@ public final class Leader {
         for (Map.Entry<Integer, FollowerStream> stream : streams.entrySet()) {
             Acknowledgements.Acknowledgement latest = acknowledgements.getLatest(stream.getKey());
             if (candidates.test(latest.nodeId())
+                    && state.getMembership().isVoter(latest.nodeId())
                     && peers.getReport(latest.nodeId()).mayLead()
                     && latest.status() == DiskStatus.CURRENT
                     && stream.getValue().hasSentAllEntries()
@@ -203,6 +209,24 @@ public final class Leader {
         return successorId;
     }
 
+    /** Returns whether a majority of the voters of {@code membership} is current and has recently acknowledged this leader. */
+    public boolean hasCurrentMajority(Membership membership) {
+        return acknowledgements
+                .countSince(
+                        membership,
+                        context.getNowNanos() - context.getTimeouts().getContactNanos())
+                .hasCurrentMajority();
+    }
+
+    /** Returns whether {@code nodeId} is current, and would not delay the commits of a quorum that needs it. */
+    public boolean isCaughtUp(int nodeId) {
+        Acknowledgements.Acknowledgement latest = acknowledgements.getLatest(nodeId);
+        return latest.status() == DiskStatus.CURRENT
+                && layerState.getCommitIndex() - latest.index() <= ReadBarrier.MAX_LAG
+                && context.getNowNanos() - latest.sentNanos()
+                        < context.getTimeouts().electionNanos();
+    }
+
     /** Returns the latest time since which a majority of current nodes has durably acknowledged this leader. */
     public long getQuorumContactNanos() {
         return acknowledgements.getCurrentMajorityContactNanos();
@@ -211,6 +235,16 @@ public final class Leader {
     /** Returns whether this node leads and has applied an entry of its own epoch. */
     public boolean isEstablished() {
         return state.isLeader(layer) && layerState.getAppliedIndex() >= startIndex;
+    }
+
+    private void updateStreams() {
+        List<Integer> memberIds = state.getMembership().listMembers();
+        streams.keySet().retainAll(memberIds);
+        for (int nodeId : memberIds) {
+            if (nodeId != context.getNodeId()) {
+                streams.computeIfAbsent(nodeId, _ -> new FollowerStream(state, peers, layer, nodeId, snapshots));
+            }
+        }
     }
 
     /** Makes a jump the first entry after a backup in every log, so that no entry has an index of the lost history. */

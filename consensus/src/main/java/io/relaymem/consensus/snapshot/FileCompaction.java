@@ -66,7 +66,7 @@ final class FileCompaction {
         this.state = state;
         this.context = state.getContext();
         this.store = context.ports().compaction();
-        this.turns = new Turns(context.getLimits().snapshots().compactionIntervalMs(), context.config());
+        this.turns = new Turns(context.getLimits().snapshots().compactionIntervalMs(), context);
         this.quarantineCheckNanos = context.getNowNanos();
         this.erasedIndex = store.getStoredErasedIndex();
         // Without a stored time, only a disk that has received no entry is known not to have missed its turn.

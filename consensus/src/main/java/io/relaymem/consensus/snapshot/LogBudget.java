@@ -1,5 +1,6 @@
 package io.relaymem.consensus.snapshot;
 
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.Fence;
@@ -16,7 +17,6 @@ import io.relaymem.consensus.view.DiskStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the in-memory logs bounded: it drops covered entries, and applies backpressure if too many are uncovered. */
@@ -41,7 +41,7 @@ final class LogBudget {
         this.context = state.getContext();
         this.limits = context.getLimits().snapshots();
         this.peers = peers;
-        this.lastReachableNanos = new long[context.getNodeCount() + 1];
+        this.lastReachableNanos = new long[ReplicaConfig.MAX_NODE_COUNT + 1];
         Arrays.fill(lastReachableNanos, context.getNowNanos());
         this.lastWritableNanos = context.getNowNanos();
     }
@@ -67,7 +67,7 @@ final class LogBudget {
     }
 
     void enforceLimits(@Nullable SnapshotDescriptor latest, long nowNanos) {
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+        for (int nodeId : context.getMembership().listMembers()) {
             if (peers.isReachable(nodeId, nowNanos)) {
                 lastReachableNanos[nodeId] = nowNanos;
             }
@@ -104,23 +104,24 @@ final class LogBudget {
     private boolean isFullPeerNeeded(long nowNanos) {
         int reachableCount = 0;
         int fullCount = 0;
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+        for (int nodeId : context.getMembership().listVoters()) {
             if (peers.isReachable(nodeId, nowNanos)) {
                 reachableCount++;
                 fullCount += peers.getReport(nodeId).logFull() ? 1 : 0;
             }
         }
-        return fullCount > 0 && reachableCount - fullCount < context.config().getMajority();
+        return fullCount > 0
+                && reachableCount - fullCount < context.getMembership().getMajority();
     }
 
     private boolean hasWritablePeerMajority(long nowNanos) {
         Layer layer = state.getHardState().sealed() ? Layer.RAFT : Layer.LEGACY;
-        List<Message.PeerReport> writablePeers = IntStream.rangeClosed(1, context.getNodeCount())
+        List<Message.PeerReport> writablePeers = context.getMembership().listVoters().stream()
                 .filter(nodeId -> nodeId != context.getNodeId() && peers.isReachable(nodeId, nowNanos))
-                .mapToObj(peers::getReport)
+                .map(peers::getReport)
                 .filter(report -> !report.logFull() && report.getStatus(layer) == DiskStatus.CURRENT)
                 .toList();
-        return writablePeers.size() >= context.config().getMajority()
+        return writablePeers.size() >= context.getMembership().getMajority()
                 && writablePeers.stream().anyMatch(Message.PeerReport::mayLead);
     }
 
@@ -134,7 +135,7 @@ final class LogBudget {
         long coveredIndex = snapshot.metadata().getLastPosition(layer).index();
         long absentRetentionBytes = Math.min(retentionBytes, snapshot.byteCount() / ABSENT_RETENTION_DIVISOR);
         long index = coveredIndex;
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+        for (int nodeId : context.getMembership().listMembers()) {
             Position applied = server.getPositionAfterTransfer(
                     nodeId, peers.getReport(nodeId).applied());
             if (applied.layer().compareTo(layer) <= 0) {

@@ -26,7 +26,7 @@ final class SnapshotTrigger {
         this.state = state;
         this.clock = state.getContext().ports().clock();
         this.limits = state.getContext().getLimits().snapshots();
-        this.turns = new Turns(limits.intervalMs(), state.getContext().config());
+        this.turns = new Turns(limits.intervalMs(), state.getContext());
         this.lastPollMs = clock.getWallClockMs();
     }
 

@@ -40,7 +40,7 @@ final class WalRetention {
     void updateRetention(SnapshotDescriptor latest, long nowNanos) {
         Layer layer = latest.metadata().position().layer();
         long retainedIndex = Long.MAX_VALUE;
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+        for (int nodeId : context.getMembership().listMembers()) {
             Position needed = server.getPositionAfterTransfer(
                     nodeId, peers.getReport(nodeId).applied());
             // A restarted peer reports its snapshot's position until it has applied its own log again.

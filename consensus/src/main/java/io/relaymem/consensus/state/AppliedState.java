@@ -1,5 +1,6 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Fence;
@@ -12,6 +13,7 @@ import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the applied entries have established, apart from the state machine's content. */
@@ -33,6 +35,19 @@ public final class AppliedState {
     private LeaderHistory controlHistory = LeaderHistory.INITIAL;
 
     private long controlIndex;
+    private Membership membership;
+
+    AppliedState(Membership initialMembership) {
+        membership = initialMembership;
+    }
+
+    public Membership getMembership() {
+        return membership;
+    }
+
+    public void setMembership(Membership value) {
+        membership = value;
+    }
 
     /** Returns the last applied entry of the history. Raft entries before the fence are not part of the history. */
     public Position getPosition() {
@@ -171,6 +186,7 @@ public final class AppliedState {
         lastWriteIndex = clientIndex;
         clusterVersion = snapshot.clusterVersion();
         raftEnabled = snapshot.raftEnabled();
+        membership = Objects.requireNonNullElse(snapshot.membership(), membership);
         if (snapshot.fence() != null) {
             phase = snapshot.finalized() ? Phase.FINALIZED : Phase.RAFT;
         }

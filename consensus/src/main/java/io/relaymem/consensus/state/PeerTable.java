@@ -1,5 +1,7 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.consensus.config.Membership;
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.ClockReading;
@@ -60,7 +62,7 @@ public final class PeerTable {
     public PeerTable(ReplicaState state) {
         this.state = state;
         this.context = state.getContext();
-        this.peers = new Peer[context.getNodeCount() + 1];
+        this.peers = new Peer[ReplicaConfig.MAX_NODE_COUNT + 1];
         Arrays.setAll(peers, _ -> new Peer());
         this.clock = new ClusterClock(state, this::isQuorum);
         this.roundTrips = new RoundTrips(context.config(), context.incarnation());
@@ -80,7 +82,9 @@ public final class PeerTable {
             DigestSample sample = digestSamples.takeReportedSample();
             onReport(context.getNodeId(), context.incarnation(), createReport(context.getNodeId(), sample));
             for (int nodeId = 1; nodeId < peers.length; nodeId++) {
-                if (nodeId != context.getNodeId()) {
+                // A node that catches up may not know yet that its leader is a member.
+                if (nodeId != context.getNodeId()
+                        && (context.getMembership().isMember(nodeId) || isReachable(nodeId, nowNanos))) {
                     context.send(nodeId, createReport(nodeId, sample));
                 }
             }
@@ -105,6 +109,7 @@ public final class PeerTable {
         peer.connected = true;
         clock.onReading(nodeId, incarnation, report.clock());
         if (nodeId != context.getNodeId()) {
+            roundTrips.setMembership(context.getMembership());
             roundTrips.onEcho(nodeId, incarnation, report.echo(), nowNanos);
         }
     }
@@ -153,7 +158,11 @@ public final class PeerTable {
 
     /** Counts the nodes that are reachable in both directions, by their reported status in {@code layer}. */
     public Quorum countReachable(Layer layer, long nowNanos) {
-        Quorum quorum = new Quorum(context.config());
+        return countReachable(context.getMembership(), layer, nowNanos);
+    }
+
+    public Quorum countReachable(Membership membership, Layer layer, long nowNanos) {
+        Quorum quorum = new Quorum(membership);
         for (int nodeId = 1; nodeId < peers.length; nodeId++) {
             if (isReachable(nodeId, nowNanos) && getReport(nodeId).hearsReceiver()) {
                 quorum.add(nodeId, getReport(nodeId).getStatus(layer));
@@ -250,7 +259,7 @@ public final class PeerTable {
     /** Returns whether {@code nodeIds} can commit in either layer, according to their last reports. */
     private boolean isQuorum(IntPredicate nodeIds) {
         for (Layer layer : Layer.values()) {
-            Quorum quorum = new Quorum(context.config());
+            Quorum quorum = new Quorum(context.getMembership());
             for (int nodeId = 1; nodeId < peers.length; nodeId++) {
                 if (nodeIds.test(nodeId)) {
                     quorum.add(nodeId, peers[nodeId].report.getStatus(layer));

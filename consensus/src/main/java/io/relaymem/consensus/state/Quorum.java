@@ -1,25 +1,35 @@
 package io.relaymem.consensus.state;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.view.DiskStatus;
 
 /**
- * Counts distinct nodes by status. A quorum is a majority of current nodes, or all nodes if a majority plus one of them are
- * not stale. Any unverified disk may be old, so an absent node may hold the only copy of a promise.
+ * Counts distinct voters by status. A quorum is a majority of current voters, or all voters if at most a majority minus two are
+ * stale. Any unverified disk may be old, so an absent node may hold the only copy of a promise.
  */
 public final class Quorum {
+    private final Membership membership;
     private final int majority;
     private final int nodeCount;
     private int presentNodes;
     private int currentNodes;
     private int qualifiedNodes;
 
-    public Quorum(ReplicaConfig config) {
-        this.majority = config.getMajority();
-        this.nodeCount = config.nodeCount();
+    public Quorum(Membership membership) {
+        this.membership = membership;
+        this.majority = membership.getMajority();
+        this.nodeCount = membership.countVoters();
+    }
+
+    /** Returns how many nodes must not be stale. The stale ones and one old disk then cannot hide the promise of a majority. */
+    public static int countRequiredDisks(Membership membership) {
+        return membership.countVoters() - membership.getMajority() + 2;
     }
 
     public void add(int nodeId, DiskStatus status) {
+        if (!membership.isVoter(nodeId)) {
+            return;
+        }
         presentNodes |= 1 << nodeId;
         if (status != DiskStatus.STALE) {
             qualifiedNodes |= 1 << nodeId;
@@ -36,12 +46,12 @@ public final class Quorum {
     }
 
     public boolean isReached() {
-        return hasCurrentMajority() || (Integer.bitCount(presentNodes) == nodeCount && hasMajorityPlusOne());
+        return hasCurrentMajority() || (Integer.bitCount(presentNodes) == nodeCount && hasRequiredDisks());
     }
 
-    /** Returns whether a majority plus one are not stale. */
-    public boolean hasMajorityPlusOne() {
-        return Integer.bitCount(qualifiedNodes) > majority;
+    /** Returns whether enough nodes are not stale for a quorum of all. */
+    public boolean hasRequiredDisks() {
+        return Integer.bitCount(qualifiedNodes) >= countRequiredDisks(membership);
     }
 
     public boolean hasCurrentMajority() {

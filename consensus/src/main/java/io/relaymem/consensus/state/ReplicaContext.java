@@ -1,6 +1,7 @@
 package io.relaymem.consensus.state;
 
 import io.relaymem.consensus.config.LogLimits;
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.message.Envelope;
@@ -8,16 +9,22 @@ import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.ReplicaPorts;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The identity of this process and its access to the outside, shared by all parts of a replica. */
 public record ReplicaContext(
-        ReplicaConfig config, long incarnation, Function<Message, Envelope> envelopeFactory, ReplicaPorts ports) {
+        ReplicaConfig config,
+        long incarnation,
+        Function<Message, Envelope> envelopeFactory,
+        Supplier<Membership> membershipSource,
+        ReplicaPorts ports) {
     public int getNodeId() {
         return config.nodeId();
     }
 
-    public int getNodeCount() {
-        return config.nodeCount();
+    /** Returns the latest membership in the log, committed or not. */
+    public Membership getMembership() {
+        return membershipSource.get();
     }
 
     public Timeouts getTimeouts() {
@@ -36,9 +43,9 @@ public record ReplicaContext(
         ports.transport().send(nodeId, envelopeFactory.apply(message));
     }
 
-    /** Sends {@code message} to every other node. */
+    /** Sends {@code message} to every other member. */
     public void broadcast(Message message) {
-        for (int nodeId = 1; nodeId <= getNodeCount(); nodeId++) {
+        for (int nodeId : getMembership().listMembers()) {
             if (nodeId != getNodeId()) {
                 send(nodeId, message);
             }

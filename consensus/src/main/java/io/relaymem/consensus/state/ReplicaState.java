@@ -1,5 +1,6 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.EntryFormat;
@@ -7,6 +8,7 @@ import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.log.MembershipChange;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.ReplicaListener;
@@ -28,10 +30,12 @@ public final class ReplicaState {
     private final ReportPublisher reports;
     private final LayerState legacy;
     private final LayerState raft;
-    private final AppliedState applied = new AppliedState();
+    private final AppliedState applied;
     private HardState hardState;
     private LogPressure logPressure = LogPressure.NONE;
     private @Nullable Fence fence;
+    private Membership membership;
+    private Membership durableMembership;
     private Position durableEnd;
     private DiskStatus durableLegacyStatus;
     private NodeVersions versions;
@@ -60,12 +64,16 @@ public final class ReplicaState {
         this.hardState = hardState;
         this.legacy = legacy;
         this.raft = raft;
+        this.applied = new AppliedState(context.config().getInitialMembership());
+        this.membership = applied.getMembership();
         this.origins = new PeerOrigins(context, applied, legacy.getLog(), hardState);
         restartUnverifiedDelay();
         refreshFence();
         if (snapshot != null) {
             adoptSnapshot(snapshot);
         }
+        refreshMembership();
+        this.durableMembership = membership;
         this.durableEnd = getEnd();
         this.versions = new NodeVersions(
                 context.config().maxClusterVersion(), hardState.diskVersion(), hardState.diskVersion());
@@ -185,6 +193,22 @@ public final class ReplicaState {
     /** Returns the end of the Raft log if it holds a fence, and otherwise the end of the legacy log. */
     public Position getEnd() {
         return (fence == null ? legacy : raft).getLog().getEnd();
+    }
+
+    /** Returns the latest membership in the log, committed or not. It decides every quorum. */
+    public Membership getMembership() {
+        return membership;
+    }
+
+    /** Returns the latest membership through {@link #getDurableEnd}. */
+    public Membership getDurableMembership() {
+        return durableMembership;
+    }
+
+    /** Returns the durable voters as a {@link io.relaymem.consensus.message.Message.BarrierReply} names them. */
+    public int getReportedVoterMask() {
+        int voterMask = durableMembership.voterMask();
+        return voterMask == context.config().getInitialMembership().voterMask() ? 0 : voterMask;
     }
 
     public Position getDurableEnd() {
@@ -316,6 +340,7 @@ public final class ReplicaState {
         } while (index < log.getLastIndex());
         if (layer == Layer.RAFT) {
             refreshFence();
+            refreshMembership();
         }
     }
 
@@ -360,9 +385,11 @@ public final class ReplicaState {
         if (syncQueue.hasUnrequestedRecords()) {
             Position end = getEnd();
             DiskStatus legacyStatus = hardState.legacyStatus();
+            Membership syncedMembership = membership;
             Runnable reportUpdate = reports.prepareSync();
             syncQueue.requestSync(() -> {
                 durableEnd = end;
+                durableMembership = syncedMembership;
                 durableLegacyStatus = legacyStatus;
                 reportUpdate.run();
             });
@@ -374,6 +401,13 @@ public final class ReplicaState {
         layerState.recordedCommitIndex = Math.min(layerState.getCommitIndex(), previous.index() + batch.entryCount());
         wal.appendEntries(previous, layerState.recordedCommitIndex, batch);
         syncQueue.onRecordAppended();
+    }
+
+    private void refreshMembership() {
+        long index = raft.getLog().findLastMembership(raft.getAppliedIndex());
+        membership = index == 0
+                ? applied.getMembership()
+                : MembershipChange.decode(raft.getLog().getEntry(index)).next();
     }
 
     private void refreshFence() {

@@ -1,6 +1,7 @@
 package io.relaymem.consensus.state;
 
 import io.relaymem.consensus.config.Generation;
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.EntryType;
@@ -70,6 +71,7 @@ public final class ReportPublisher {
         ReportView next = mayReport()
                 ? new ReportView(
                         computeContextHash(),
+                        state.getDurableMembership().voterMask(),
                         isEstablishedLeader(),
                         durableEndIndex,
                         roundTripNanos,
@@ -174,6 +176,7 @@ public final class ReportPublisher {
                 && (holdsUnappliedJump(Layer.RAFT)
                         || (!state.getApplied().hasFence() && holdsUnappliedJump(Layer.LEGACY)));
         return !mayHoldUnappliedJump
+                && state.getDurableMembership().isVoter(state.getContext().getNodeId())
                 && state.getDurableLegacyStatus() == DiskStatus.CURRENT
                 && state.getHardState().legacyStatus() == DiskStatus.CURRENT
                 && !state.isQuarantined()
@@ -196,13 +199,15 @@ public final class ReportPublisher {
 
     private long computeContextHash() {
         Position durableEnd = state.getDurableEnd();
-        long hash = mixHash(state.getContext().getNodeCount(), 0);
+        Membership membership = state.getDurableMembership();
+        long hash = mixHash(membership.countVoters(), (long) state.getReportedVoterMask() << Integer.SIZE);
         hash = mixHash(hash, durableEnd.layer().ordinal());
         hash = mixHash(hash, durableEnd.epoch());
         hash = mixHash(hash, state.getOrigins().getOwnOrigin().backupId());
         hash = mixHash(hash, state.getApplied().getHistory().getLastHash());
         HardState hardState = state.getHardState();
-        for (int nodeId = 1; nodeId <= state.getContext().getNodeCount(); nodeId++) {
+        for (int mask = membership.voterMask(); mask != 0; mask &= mask - 1) {
+            int nodeId = Integer.numberOfTrailingZeros(mask);
             hash = mixHash(hash, hardState.diskGenerations().getGeneration(nodeId));
             hash = mixHash(hash, hashGeneration(hardState.generations().getGeneration(nodeId)));
         }

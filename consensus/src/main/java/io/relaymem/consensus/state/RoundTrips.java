@@ -1,5 +1,6 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.message.TimestampEcho;
 import java.util.Arrays;
@@ -29,17 +30,18 @@ public final class RoundTrips {
     }
 
     private final long incarnation;
-    private final int majority;
+
     private final long maxSampleAgeNanos;
     private final Peer[] peers;
+    private Membership membership;
     private long majorityNanos;
     private long minMajorityNanos;
 
     public RoundTrips(ReplicaConfig config, long incarnation) {
         this.incarnation = incarnation;
-        this.majority = config.getMajority();
+        this.membership = config.getInitialMembership();
         this.maxSampleAgeNanos = 2 * config.timeouts().getContactNanos();
-        this.peers = new Peer[config.nodeCount() + 1];
+        this.peers = new Peer[ReplicaConfig.MAX_NODE_COUNT + 1];
         Arrays.setAll(peers, _ -> new Peer());
     }
 
@@ -63,6 +65,10 @@ public final class RoundTrips {
         return minMajorityNanos;
     }
 
+    void setMembership(Membership value) {
+        membership = value;
+    }
+
     TimestampEcho createEcho(int nodeId, long nowNanos) {
         return new TimestampEcho(nowNanos, peers[nodeId].incarnation, nowNanos + peers[nodeId].offsetNanos);
     }
@@ -83,11 +89,12 @@ public final class RoundTrips {
 
     /** Counting a near peer that has failed would make every pre-vote time out before the distant peers reply. */
     private long findMajorityValue(long nowNanos, ToLongFunction<Peer> estimate) {
-        return Arrays.stream(peers)
+        return membership.listVoters().stream()
+                .map(nodeId -> peers[nodeId])
                 .filter(peer -> peer.sampleCount > 0 && nowNanos - peer.sampleNanos < maxSampleAgeNanos)
                 .mapToLong(estimate)
                 .sorted()
-                .limit(majority - 1L)
+                .limit(membership.getMajority() - 1L)
                 .max()
                 .orElse(0);
     }

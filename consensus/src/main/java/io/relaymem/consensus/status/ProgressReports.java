@@ -18,7 +18,6 @@ import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.consensus.view.RestoreStatus;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the {@link ReplicaProgress}. */
@@ -34,11 +33,11 @@ public final class ProgressReports {
             ClusterUpgrade upgrade) {
         ReplicaContext context = state.getContext();
         AppliedState applied = state.getApplied();
-        long committedCount = IntStream.rangeClosed(1, context.getNodeCount())
+        long committedCount = context.getMembership().listMembers().stream()
                 .mapToLong(nodeId -> peers.getReport(nodeId).historyIndex())
                 .reduce(getCommittedHistoryIndex(state), Math::max);
         List<ReplicaProgress.Peer> peerProgress = new ArrayList<>();
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+        for (int nodeId : context.getMembership().listMembers()) {
             if (nodeId != context.getNodeId()) {
                 Message.PeerReport report = peers.getReport(nodeId);
                 peerProgress.add(new ReplicaProgress.Peer(
@@ -73,6 +72,7 @@ public final class ProgressReports {
                 createRestoreStatus(applied),
                 state.getOrigins().findConflict(),
                 state.getVersions(),
+                applied.getMembership(),
                 peerProgress);
     }
 

@@ -1,5 +1,7 @@
 package io.relaymem.consensus.status;
 
+import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
@@ -17,6 +19,7 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -117,12 +120,14 @@ public final class ViewPublisher {
                 deadlineNanos);
     }
 
-    /** A node that may not lead has closed its client ports, is about to, or has a faulty disk or state. */
+    /** A node that may not lead has closed its client ports, is about to, or has a faulty disk or state. A generation can precede its membership. */
     private int findUnavailableNodes(long nowNanos) {
         int mask = 0;
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
-            Message.PeerReport report = peers.getReport(nodeId);
-            if (!peers.isReachable(nodeId, nowNanos)
+        Membership membership = context.getMembership();
+        Generations generations = state.getHardState().generations();
+for (int nodeId = 1; nodeId <= membership.highestId() || generations.replacements().containsKey(nodeId); nodeId++) { Message.PeerReport report = peers.getReport(nodeId);
+            if (!membership.isVoter(nodeId)
+                    || !peers.isReachable(nodeId, nowNanos)
                     || !report.mayLead()
                     || report.legacyStatus() != DiskStatus.CURRENT) {
                 mask |= 1 << nodeId;
@@ -167,7 +172,7 @@ public final class ViewPublisher {
 
     private boolean hasBarrierQuorum(long nowNanos) {
         Quorum quorum = peers.countReachable(Layer.LEGACY, nowNanos);
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
+        for (int nodeId = 1; nodeId <= context.getMembership().highestId(); nodeId++) {
             if (peers.hasRecentCurrentReply(nodeId, nowNanos)) {
                 quorum.add(nodeId, DiskStatus.CURRENT);
             }
@@ -187,16 +192,17 @@ public final class ViewPublisher {
     }
 
     private String describeQuorumProblem(Layer layer, long nowNanos) {
-        int majority = context.config().getMajority();
+        int majority = context.getMembership().getMajority();
         StringBuilder text = new StringBuilder("a quorum needs ")
                 .append(majority)
                 .append(" current nodes, or all ")
-                .append(context.getNodeCount())
+                .append(context.getMembership().countVoters())
                 .append(" nodes with ")
-                .append(majority + 1)
+                .append(Quorum.countRequiredDisks(context.getMembership()))
                 .append(" that are not stale");
-        for (int nodeId = 1; nodeId <= context.getNodeCount(); nodeId++) {
-            text.append(nodeId == 1 ? ": node " : ", node ")
+        List<Integer> voterIds = context.getMembership().listVoters();
+        for (int nodeId : voterIds) {
+            text.append(nodeId == voterIds.getFirst() ? ": node " : ", node ")
                     .append(nodeId)
                     .append(" is ")
                     .append(
@@ -210,7 +216,7 @@ public final class ViewPublisher {
                 text.append(" but receives nothing from this node");
             }
         }
-        if (peers.countReachable(layer, nowNanos).hasMajorityPlusOne()) {
+        if (peers.countReachable(layer, nowNanos).hasRequiredDisks()) {
             text.append(
                     "; start or reconnect each absent node, which may hold the only copy of a write, and replace it only if its disk is gone");
         }

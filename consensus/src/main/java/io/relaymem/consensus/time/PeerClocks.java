@@ -1,5 +1,7 @@
 package io.relaymem.consensus.time;
 
+import io.relaymem.consensus.config.Membership;
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.message.ClockReading;
 import io.relaymem.consensus.state.ReplicaContext;
 import java.util.ArrayList;
@@ -28,7 +30,7 @@ final class PeerClocks {
         this.context = context;
         this.delayLimitMs = context.getTimeouts().getContactNanos() / 1_000_000;
         this.ageLimitMs = 2 * delayLimitMs;
-        this.latestSamples = new ClockSample[context.getNodeCount() + 1];
+        this.latestSamples = new ClockSample[ReplicaConfig.MAX_NODE_COUNT + 1];
         this.boundedSamples = new ClockSample[latestSamples.length];
     }
 
@@ -68,19 +70,21 @@ final class PeerClocks {
         }
     }
 
-    /** Returns the samples that count now, including this node's reading {@code own}. */
+    /** Returns the samples that count now: those of the voters, and this node's reading {@code own}. */
     SampleSet collectRecentSamples(ClockReading own) {
         long uptimeMs = own.uptimeMs();
+        Membership membership = context.getMembership();
         List<ClockSample> samples = new ArrayList<>(boundedSamples.length);
         samples.add(new ClockSample(context.getNodeId(), context.incarnation(), own, uptimeMs, 0, own.getBootTimeMs()));
         for (ClockSample sample : boundedSamples) {
             if (sample != null
+                    && membership.isVoter(sample.nodeId())
                     && uptimeMs - sample.receivedUptimeMs() < ageLimitMs
                     && own.getBootTimeMs() - sample.localBootTimeMs() <= MAX_BOOT_TIME_GAIN_MS) {
                 samples.add(sample);
             }
         }
-        return new SampleSet(context.config(), samples, uptimeMs);
+        return new SampleSet(Integer.bitCount(membership.voterMask() | (1 << context.getNodeId())), samples, uptimeMs);
     }
 
     long getDelayLimitMs() {

@@ -1,6 +1,5 @@
 package io.relaymem.consensus.time;
 
-import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.message.ClockReading;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,13 +7,17 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** The recent samples of distinct nodes, and their medians at the local {@code uptimeMs}. */
-record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs) {
+record SampleSet(int nodeCount, List<ClockSample> samples, long uptimeMs) {
+    int getMajority() {
+        return nodeCount / 2 + 1;
+    }
+
     boolean hasMajority() {
-        return samples.size() >= config.getMajority();
+        return samples.size() >= getMajority();
     }
 
     boolean hasAllNodes() {
-        return samples.size() == config.nodeCount();
+        return samples.size() == nodeCount;
     }
 
     boolean containsNode(int nodeId) {
@@ -36,7 +39,7 @@ record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs)
                 confirming.add(sample);
             }
         }
-        return new SampleSet(config, confirming, uptimeMs);
+        return new SampleSet(nodeCount, confirming, uptimeMs);
     }
 
     /** Returns whether the wall clocks of a majority of all nodes show {@code wallTimeMs}. */
@@ -44,7 +47,7 @@ record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs)
         return samples.stream()
                         .filter(sample -> isAtWallTime(sample, wallTimeMs))
                         .count()
-                >= config.getMajority();
+                >= getMajority();
     }
 
     /** Returns the highest value of {@code property} that the samples of a majority of the nodes reach. */
@@ -52,7 +55,7 @@ record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs)
         long[] values = new long[samples.size()];
         Arrays.setAll(values, i -> property.applyAsLong(samples.get(i)));
         Arrays.sort(values);
-        return values[values.length - config.getMajority()];
+        return values[values.length - getMajority()];
     }
 
     /** Returns the median cluster time of the nodes that have an anchor. */
@@ -72,7 +75,7 @@ record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs)
         for (ClockSample sample : samples) {
             clocks.add(sample.extrapolateClock(sample.reading().wallClockMs(), uptimeMs));
         }
-        return TimeInterval.computeMedian(clocks, config.nodeCount(), tieBreakMs);
+        return TimeInterval.computeMedian(clocks, nodeCount, tieBreakMs);
     }
 
     /**
@@ -91,7 +94,7 @@ record SampleSet(ReplicaConfig config, List<ClockSample> samples, long uptimeMs)
                                     + findAnchorLeadMs(sample, clusterTimeMs, wallClockMs))
                             : sample.extrapolateClock(reading.wallClockMs() - clusterTimeMs, uptimeMs));
         }
-        return TimeInterval.computeMedian(offsets, config.nodeCount(), tieBreakMs);
+        return TimeInterval.computeMedian(offsets, nodeCount, tieBreakMs);
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.time;
 
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.state.ReplicaContext;
 import java.util.Arrays;
@@ -34,7 +35,7 @@ public final class TimeConfirmation {
     public TimeConfirmation(ReplicaContext context, ClusterClock clock) {
         this.context = context;
         this.clock = clock;
-        this.confirmedRounds = new long[context.getNodeCount() + 1];
+        this.confirmedRounds = new long[ReplicaConfig.MAX_NODE_COUNT + 1];
         this.pendingReplies = new Message.TimeReply[confirmedRounds.length];
         this.startNanos = context.getNowNanos() - MIN_ROUND_INTERVAL_NANOS;
         confirmedRounds[context.getNodeId()] = Long.MAX_VALUE;
@@ -71,9 +72,10 @@ public final class TimeConfirmation {
                 pendingReplies[nodeId] = null;
             }
         }
-        long[] rounds = confirmedRounds.clone();
+        long[] rounds = new long[confirmedRounds.length];
+        Arrays.setAll(rounds, nodeId -> context.getMembership().isVoter(nodeId) ? confirmedRounds[nodeId] : NO_ROUND);
         Arrays.sort(rounds);
-        long confirmedRound = rounds[rounds.length - context.config().getMajority()];
+        long confirmedRound = rounds[rounds.length - context.getMembership().getMajority()];
         if (confirmedRound >= requiredRound) {
             requiredRound = NO_ROUND;
         }

@@ -76,8 +76,7 @@ final class TimeSupport {
         minRefutingUptimeMs = contestingMs == ClockReading.NO_TIME
                 ? Long.MAX_VALUE
                 : Math.min(minRefutingUptimeMs, samples.uptimeMs() + BACKLOG_DRAIN_MS);
-        boolean canReachMajority =
-                samples.config().nodeCount() - behindCount >= samples.config().getMajority();
+        boolean canReachMajority = samples.nodeCount() - behindCount >= samples.getMajority();
         return canReachMajority ? contestingMs : ClockReading.NO_TIME;
     }
 
@@ -89,7 +88,7 @@ final class TimeSupport {
         long behindCount = samples.samples().stream()
                 .filter(sample -> cannotConfirmLaterTime(timeMs - MIN_CONTESTING_LEAD_MS, sample, samples))
                 .count();
-        return behindCount < samples.config().getMajority()
+        return behindCount < samples.getMajority()
                 && samples.hasMajorityAtWallTime(timeMs + stateMachine.getWallOffsetMs());
     }
 
@@ -104,7 +103,7 @@ final class TimeSupport {
                                         .maxMs()
                                 > timeMs - MIN_CONTESTING_LEAD_MS)
                 .count();
-        if (samples.hasAllNodes() || reachedCount >= samples.config().getMajority()) {
+        if (samples.hasAllNodes() || reachedCount >= samples.getMajority()) {
             resetAbsentNodesDeadline();
             return false;
         }

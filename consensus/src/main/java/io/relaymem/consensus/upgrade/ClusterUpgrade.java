@@ -1,5 +1,6 @@
 package io.relaymem.consensus.upgrade;
 
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
@@ -16,7 +17,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,7 @@ public final class ClusterUpgrade {
         this.context = state.getContext();
         this.peers = peers;
         this.controlRequests = controlRequests;
-        this.versionsByNodeId = new NodeVersions[context.getNodeCount() + 1];
+        this.versionsByNodeId = new NodeVersions[ReplicaConfig.MAX_NODE_COUNT + 1];
         Arrays.fill(versionsByNodeId, NodeVersions.FIRST);
     }
 
@@ -129,9 +129,8 @@ public final class ClusterUpgrade {
     }
 
     private List<Integer> findNodes(IntPredicate condition) {
-        return IntStream.rangeClosed(1, context.getNodeCount())
-                .filter(condition)
-                .boxed()
+        return context.getMembership().listMembers().stream()
+                .filter(condition::test)
                 .toList();
     }
 }

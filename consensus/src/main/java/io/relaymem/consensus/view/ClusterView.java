@@ -1,5 +1,6 @@
 package io.relaymem.consensus.view;
 
+import io.relaymem.consensus.config.Membership;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,8 +78,7 @@ public record ClusterView(
                 newDeadlineNanos);
     }
 
-    /** Returns whether a majority of {@code nodeCount} nodes is available without {@code nodeId}. */
-    public boolean hasMajorityWithout(int nodeId, int nodeCount) {
-        return 2 * Integer.bitCount(unavailableNodeMask | (1 << nodeId)) < nodeCount;
+    /** Returns whether a majority of the voters is available without {@code nodeId}. */
+public boolean hasMajorityWithout(int nodeId, Membership membership) { return Integer.bitCount(membership.voterMask() & ~unavailableNodeMask & ~(1 << nodeId)) >= membership.getMajority();
     }
 }

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.view;
 
+import io.relaymem.consensus.config.Membership;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param pauseCount how often the replica did not run for longer than a view is valid
  * @param lagEntries the committed entries that are not applied; across a jump, that is no difference of indexes
  * @param originConflict which nodes are refused because they were initialized from another state, or null
+ * @param membership the applied one
  */
 public record ReplicaProgress(
         long commitIndex,
@@ -31,6 +33,7 @@ public record ReplicaProgress(
         @Nullable RestoreStatus restore,
         @Nullable String originConflict,
         NodeVersions versions,
+        Membership membership,
         List<Peer> peers) {
     /** The last report of another node. */
     public record Peer(

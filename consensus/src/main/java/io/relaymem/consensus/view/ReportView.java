@@ -6,13 +6,15 @@ import io.relaymem.consensus.numbering.ClientNumbering;
  * What any thread needs to answer probes (docs/probes.md). Get it after the request has arrived, and use it only for that
  * request. The methods return client indexes, at or above the last write of their kind to the namespace.
  *
- * @param contextHash covers the origin and the leaders of the history, the generations, and the epoch of the durable end
+ * @param contextHash covers the origin and the leaders of the history, the voters and their generations, and the epoch of the durable end
+ * @param voterMask the voters of the latest durable membership, which include this node
  * @param leader whether this node leads in that epoch, and has applied an entry of it
  * @param durableEndIndex the history index of the last durable entry
  * @param roundTripNanos the measured round trip to the peers, which affects only how long a recall waits
  */
 public record ReportView(
         long contextHash,
+        int voterMask,
         boolean leader,
         long durableEndIndex,
         long roundTripNanos,
@@ -29,6 +31,7 @@ public record ReportView(
                 ? this
                 : new ReportView(
                         contextHash + nodeIdMask,
+                        voterMask,
                         leader,
                         durableEndIndex,
                         roundTripNanos,

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.log.ChunkPool;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.EntryFormat;
@@ -166,7 +167,19 @@ class MessageCodecTest {
                         Layer.RAFT,
                         1,
                         new SnapshotDescriptor(
-                                2, 3, new SnapshotMetadata(raft, 7, true, fence, true, -8, NUMBERING, 2, HISTORY))),
+                                2,
+                                3,
+                                new SnapshotMetadata(
+                                        raft,
+                                        7,
+                                        true,
+                                        fence,
+                                        true,
+                                        -8,
+                                        NUMBERING,
+                                        2,
+                                        new Membership(3, 0b101110, 0b1000000, 6),
+                                        HISTORY))),
                 new Message.HistoryConflict(9),
                 new Message.TimeRequest(3),
                 new Message.TimeReply(9, 3, 1_800_000_000_000L),
@@ -174,7 +187,8 @@ class MessageCodecTest {
                 new Message.ChunkRequest(1, 2),
                 new Message.ChunkReply(1, 2, new byte[] {5, 6}),
                 new Message.Barrier(1, new long[] {2, 3}),
-                new Message.BarrierReply(1, DiskStatus.CURRENT, raft, raft, 9, List.of(legacy, raft)),
+                new Message.BarrierReply(1, DiskStatus.CURRENT, raft, raft, 9, List.of(legacy, raft), 0),
+                new Message.BarrierReply(1, DiskStatus.CURRENT, raft, null, 9, List.of(), 0b1101110),
                 new Message.ControlRequest(Layer.RAFT, EntryType.REJOIN, 1, 2, new byte[] {3}),
                 new Message.Forward(1, 2, 3, new byte[] {4}),
                 new Message.ForwardReply(1, new WriteOutcome.Applied(2, 3, 4, 5)),

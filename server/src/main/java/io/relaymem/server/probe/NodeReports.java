@@ -3,6 +3,7 @@ package io.relaymem.server.probe;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.probe.ReportHeader;
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.view.ReportView;
 import io.relaymem.engine.MemoryEngine;
 import java.util.UUID;
@@ -11,11 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's source of reports (docs/probes.md). Any thread may use it. */
 public record NodeReports(
-        UUID clusterId,
-        int nodeId,
-        int nodeCount,
-        Supplier<@Nullable ReportView> viewSource,
-        Supplier<MemoryEngine> engineSource) {
+        UUID clusterId, int nodeId, Supplier<@Nullable ReportView> viewSource, Supplier<MemoryEngine> engineSource) {
+
     @SuppressWarnings("StaticAssignmentOfThrowable") // A RequestException is immutable and has no stack trace.
     private static final RequestException NOT_REPORTING =
             new RequestException(ErrorCode.RECOVERING, "this node does not report until it has caught up");
@@ -34,8 +32,14 @@ public record NodeReports(
         return engineSource.get().getAppliedIndex(slot);
     }
 
+    /** The header names the node by its rank among the voters, because clients refuse an id above their count. */
     public ReportHeader createHeader(ReportView view) {
         long clusterHash = clusterId.getMostSignificantBits() ^ clusterId.getLeastSignificantBits();
-        return new ReportHeader(view.contextHash() ^ clusterHash, nodeId, nodeCount, view.leader(), false);
+        return new ReportHeader(
+                view.contextHash() ^ clusterHash,
+                Membership.getRank(view.voterMask(), nodeId),
+                Integer.bitCount(view.voterMask()),
+                view.leader(),
+                false);
     }
 }

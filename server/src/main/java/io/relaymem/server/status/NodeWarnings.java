@@ -1,5 +1,6 @@
 package io.relaymem.server.status;
 
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.config.NodeConfig;
 import java.time.Duration;
@@ -42,14 +43,16 @@ public final class NodeWarnings {
                                     report.fileMaxMemoryBytes(),
                                     report.settings().maxMemoryBytes()));
         }
-        findQuorumWarning(report.config(), report.view()).ifPresent(warnings::add);
+        findQuorumWarning(report.config(), report.view(), report.progress().membership())
+                .ifPresent(warnings::add);
         return warnings;
     }
 
     /** A rebooted node counts only in a larger quorum, so it cannot restore the one that its stop has ended. */
-    public static Optional<String> findQuorumWarning(NodeConfig config, ClusterView view) {
-        int nodeCount = config.nodes().size();
-        return nodeCount > 1 && view.servesRecalls() && !view.hasMajorityWithout(config.nodeId(), nodeCount)
+    public static Optional<String> findQuorumWarning(NodeConfig config, ClusterView view, Membership membership) {
+        return membership.countVoters() > 1
+                        && view.servesRecalls()
+                        && !view.hasMajorityWithout(config.nodeId(), membership)
                 ? Optional.of(
                         "is needed for the quorum: if its machine reboots, the cluster stays down until another current node or all nodes return")
                 : Optional.empty();

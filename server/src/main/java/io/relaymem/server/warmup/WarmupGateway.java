@@ -1,5 +1,6 @@
 package io.relaymem.server.warmup;
 
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.numbering.ClientNumbering;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.WriteSubmission;
@@ -36,8 +37,16 @@ final class WarmupGateway implements RequestGateway {
     @Override
     public NodeReports getProbeReports() {
         LastWriteTable noWrites = new LastWriteTable(1);
-        ReportView view = new ReportView(0, /* leader= */ false, 0, 0, ClientNumbering.INITIAL, noWrites, noWrites);
-        return new NodeReports(config.clusterId(), 1, 1, () -> view, this::getEngine);
+        ReportView view = new ReportView(
+                0,
+                Membership.createInitial(1).voterMask(),
+                /* leader= */ false,
+                0,
+                0,
+                ClientNumbering.INITIAL,
+                noWrites,
+                noWrites);
+        return new NodeReports(config.clusterId(), 1, () -> view, this::getEngine);
     }
 
     @Override

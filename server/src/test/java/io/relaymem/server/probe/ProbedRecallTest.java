@@ -21,10 +21,10 @@ class ProbedRecallTest {
         LastWriteTable durableWrites = new LastWriteTable(1);
         durableWrites.raiseGlobalBound(1);
         ReportView view = new ReportView(
-                1, false, 1, SECONDS.toNanos(8), ClientNumbering.INITIAL, durableWrites, new LastWriteTable(1));
+                1, 0b1110, false, 1, SECONDS.toNanos(8), ClientNumbering.INITIAL, durableWrites, new LastWriteTable(1));
         try (MemoryEngine engine = new MemoryEngine(EngineOptions.of(2, 1 << 20))) {
             ProbedRecall recall = new ProbedRecall(
-                    new NodeReports(new UUID(1, 2), 1, 3, () -> view, () -> engine),
+                    new NodeReports(new UUID(1, 2), 1, () -> view, () -> engine),
                     new RecallRequest.Get(new byte[] {'n'}, new byte[] {'m'}, RecallRequest.LINEARIZABLE, false),
                     /* repeats= */ false,
                     /* nowNanos= */ 0);
@@ -39,10 +39,11 @@ class ProbedRecallTest {
         LastWriteTable durableWrites = new LastWriteTable(1);
         LastWriteTable committedWrites = new LastWriteTable(1);
         durableWrites.raiseGlobalBound(3);
-        ReportView view = new ReportView(1, false, 3, 0, ClientNumbering.INITIAL, durableWrites, committedWrites);
+        ReportView view =
+                new ReportView(1, 0b1110, false, 3, 0, ClientNumbering.INITIAL, durableWrites, committedWrites);
         try (MemoryEngine engine = new MemoryEngine(EngineOptions.of(2, 1 << 20))) {
             ProbedRecall recall = new ProbedRecall(
-                    new NodeReports(new UUID(1, 2), 1, 3, () -> view, () -> engine),
+                    new NodeReports(new UUID(1, 2), 1, () -> view, () -> engine),
                     new RecallRequest.Get(new byte[] {'n'}, new byte[] {'m'}, RecallRequest.LINEARIZABLE, false),
                     /* repeats= */ false,
                     /* nowNanos= */ 0);

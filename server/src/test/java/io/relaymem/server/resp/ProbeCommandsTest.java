@@ -31,9 +31,9 @@ class ProbeCommandsTest {
         String tokenHash = TokenEntry.hashToken("secret");
         Path tokensFile = directory.resolve("tokens.json");
         TokenFile.writeTokens(tokensFile, List.of(new TokenEntry("operator", tokenHash, true, List.of(), List.of())));
-        ReportView view =
-                new ReportView(1, false, 0, 0, ClientNumbering.INITIAL, new LastWriteTable(1), new LastWriteTable(1));
-        NodeReports reports = new NodeReports(new UUID(1, 2), 1, 3, () -> view, () -> null);
+        ReportView view = new ReportView(
+                1, 0b1110, false, 0, 0, ClientNumbering.INITIAL, new LastWriteTable(1), new LastWriteTable(1));
+        NodeReports reports = new NodeReports(new UUID(1, 2), 1, () -> view, () -> null);
         RespDecoder decoder = new RespDecoder();
         decoder.decodeCommand(Unpooled.copiedBuffer("MEM.PROBE a b\r\n", UTF_8));
         RespFormat format = new RespFormat(false, RespFormat.ORDERED);

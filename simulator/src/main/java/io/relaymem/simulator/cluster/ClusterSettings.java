@@ -74,6 +74,19 @@ public record ClusterSettings(
                 value);
     }
 
+    public ClusterSettings withNodeCount(int value) {
+        return new ClusterSettings(
+                value,
+                timeouts,
+                logLimits,
+                engine,
+                requestTimeoutNanos,
+                walLatencyNanos,
+                backgroundLatencyNanos,
+                inputDelayNanos,
+                initialVersion);
+    }
+
     public ClusterSettings withTimeouts(Timeouts value) {
         return withReplica(value, logLimits, engine);
     }

@@ -58,7 +58,6 @@ final class NodeProcess implements StateMachineHook {
         this.probeReports = new NodeReports(
                 new UUID(0, 0),
                 node.getNodeId(),
-                settings.nodeCount(),
                 () -> getCore().getReplica().serveProbe(),
                 () -> getCore().getEngine());
         SeededRandom applyRandom = cluster.getApplyRandom();

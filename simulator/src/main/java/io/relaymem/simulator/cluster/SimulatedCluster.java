@@ -7,7 +7,10 @@ import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
+import io.relaymem.consensus.config.Membership;
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.MembershipChange;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.event.EventQueue;
@@ -27,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SimulatedCluster implements AutoCloseable {
     public static final int MAX_REPLACEMENT_COUNT = 4;
+    public static final int MAX_ADDITION_COUNT = 8;
 
     static {
         // Storage logs each injected I/O error with the real time. The trace has the same facts in simulated time.
@@ -38,10 +42,12 @@ public final class SimulatedCluster implements AutoCloseable {
     private final EventQueue events;
     private final Network network;
     private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final List<SimulatedNode> members = new ArrayList<>();
     private final List<SimulatedNode> machines = new ArrayList<>();
     private final List<ClusterObserver> observers = new ArrayList<>();
     private final List<Attempt<?>> attempts = new ArrayList<>();
     private final List<AppliedEntry> history = new ArrayList<>();
+    private Membership membership;
     private @Nullable AppliedEntry fenceEntry;
     private @Nullable SimulatedRestore restore;
 
@@ -58,7 +64,7 @@ public final class SimulatedCluster implements AutoCloseable {
         this.settings = settings;
         this.random = random;
         this.network = new Network(
-                settings.nodeCount() + MAX_REPLACEMENT_COUNT,
+                ReplicaConfig.MAX_NODE_COUNT + MAX_REPLACEMENT_COUNT + MAX_ADDITION_COUNT,
                 events,
                 random,
                 packet -> getNode(packet.receiver()).receivePacket(packet),
@@ -67,6 +73,22 @@ public final class SimulatedCluster implements AutoCloseable {
             nodes.add(new SimulatedNode(this, nodeId, Generation.INITIAL));
         }
         machines.addAll(nodes);
+        members.addAll(nodes);
+        membership = Membership.createInitial(settings.nodeCount());
+    }
+
+    /** Lets the membership grow to the highest node id. It must precede any replacement. */
+    public void reserveNodeIds() {
+        while (nodes.size() < ReplicaConfig.MAX_NODE_COUNT) {
+            SimulatedNode placeholder = SimulatedNode.createPlaceholder(this, nodes.size() + 1);
+            nodes.add(placeholder);
+            machines.add(placeholder);
+        }
+    }
+
+    /** Returns the last membership that a node has applied. */
+    public Membership getMembership() {
+        return membership;
     }
 
     /** Gives each process that starts from now on apply threads, whose interleaving comes from {@code interleaving}. */
@@ -109,7 +131,7 @@ public final class SimulatedCluster implements AutoCloseable {
         if (restore != null && history.isEmpty()) {
             restore.backup().history().forEach(this::appendToHistory);
         }
-        nodes.forEach(SimulatedNode::startProcess);
+        members.forEach(SimulatedNode::startProcess);
     }
 
     public ClusterSettings getSettings() {
@@ -128,9 +150,9 @@ public final class SimulatedCluster implements AutoCloseable {
         return network;
     }
 
-    /** Returns the latest machine of each node id. */
+    /** Returns the latest machine of each member. */
     public List<SimulatedNode> getNodes() {
-        return nodes;
+        return members;
     }
 
     /** Returns {@link #getNodes}, followed by the machines that were replaced. */
@@ -150,19 +172,22 @@ public final class SimulatedCluster implements AutoCloseable {
      */
     public int replaceMachine(int nodeId, Generation generation) {
         SimulatedNode oldMachine = getNode(nodeId);
-        machines.add(oldMachine);
-        oldMachine.reportAction("replaced by " + generation + "; continues as machine " + machines.size());
-        oldMachine.setId(machines.size());
+        if (!oldMachine.isPlaceholder()) {
+            machines.add(oldMachine);
+            oldMachine.reportAction("replaced by " + generation + "; continues as machine " + machines.size());
+            oldMachine.setId(machines.size());
+        }
         SimulatedNode replacement = new SimulatedNode(this, nodeId, generation);
         nodes.set(nodeId - 1, replacement);
         machines.set(nodeId - 1, replacement);
+        updateMembers();
         return oldMachine.getId();
     }
 
     /** Returns the oldest usable configuration. A replacement, which no peer may know yet, needs one current address. */
     Generations getConfiguredGenerations(SimulatedNode machine) {
         Generations own = Generations.INITIAL.merge(machine.getNodeId(), machine.getGeneration());
-        List<SimulatedNode> peers = nodes.stream()
+        List<SimulatedNode> peers = members.stream()
                 .filter(node -> node.getNodeId() != machine.getNodeId())
                 .toList();
         boolean isLatestReplacement = nodes.contains(machine) && !own.isInitial();
@@ -244,10 +269,33 @@ public final class SimulatedCluster implements AutoCloseable {
         if (entry.historyIndex() <= history.size()) {
             return;
         }
+        if (entry.type() == EntryType.MEMBERSHIP) {
+            applyMembership(MembershipChange.decode(node.getState()
+                    .getLog(entry.position().layer())
+                    .getEntry(entry.position().index())));
+        }
         if (entry.write() != null) {
             entry.write().attempt().getCommittedEntries().add(entry);
         }
         appendToHistory(entry);
+    }
+
+    /** An added node gets a machine that is not started. The machine of a removed one continues until it learns of that. */
+    private void applyMembership(MembershipChange change) {
+        membership = change.next();
+        change.generations().replacements().forEach((nodeId, generation) -> {
+            if (membership.isMember(nodeId)) {
+                replaceMachine(nodeId, generation);
+            } else {
+                getNode(nodeId).markRemoved();
+            }
+        });
+        updateMembers();
+    }
+
+    private void updateMembers() {
+        members.clear();
+        membership.listMembers().forEach(nodeId -> members.add(getNode(nodeId)));
     }
 
     private void appendToHistory(AppliedEntry entry) {

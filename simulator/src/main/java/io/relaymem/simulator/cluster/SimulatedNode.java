@@ -41,6 +41,8 @@ public final class SimulatedNode {
     private CrashKind scheduledCrashKind = CrashKind.PROCESS;
     private long highestSentDiskGeneration;
     private int maxClusterVersion = NodeVersions.NEWEST_VERSION;
+    private boolean removed;
+    private boolean placeholder;
     private boolean memoryDamaged;
     private boolean paused;
     private boolean digestDiverged;
@@ -65,6 +67,22 @@ public final class SimulatedNode {
         }
     }
 
+    /** Stands for a node id that has never been a member. It never starts. */
+    static SimulatedNode createPlaceholder(SimulatedCluster cluster, int id) {
+        SimulatedNode node = new SimulatedNode(cluster, id, Generation.INITIAL);
+        node.removed = true;
+        node.placeholder = true;
+        return node;
+    }
+
+    public boolean isPlaceholder() {
+        return placeholder;
+    }
+
+    void markRemoved() {
+        removed = true;
+    }
+
     /** Returns the id by which scripts and the network know this machine: its node id, until it is replaced. */
     public int getId() {
         return id;
@@ -83,8 +101,9 @@ public final class SimulatedNode {
         return generation;
     }
 
+    /** Returns whether a later generation of the node id exists, because the machine was replaced or removed. */
     public boolean isReplaced() {
-        return id != nodeId;
+        return removed || id != nodeId;
     }
 
     public NodeClock getClock() {
@@ -204,7 +223,7 @@ public final class SimulatedNode {
 
     /** Starts a process unless one exists. An injected disk fault can make the start fail. */
     public void startProcess() {
-        if (process != null) {
+        if (process != null || placeholder) {
             return;
         }
         NodeProcess started = new NodeProcess(this);

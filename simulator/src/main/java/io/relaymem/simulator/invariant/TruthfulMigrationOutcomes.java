@@ -110,7 +110,11 @@ final class TruthfulMigrationOutcomes extends Invariant {
                 .filter(digest -> 2 * Collections.frequency(reportedDigests, digest)
                         > result.nodes().size())
                 .findFirst()
-                .orElse(result.nodes().get(answeringNodeId - 1).digest());
+                .orElse(result.nodes().stream()
+                        .filter(node -> node.nodeId() == answeringNodeId)
+                        .mapToLong(MigrationOutcome.NodeDigest::digest)
+                        .findFirst()
+                        .orElse(0));
         for (MigrationOutcome.NodeDigest node : result.nodes()) {
             if (node.comparison() != MigrationOutcome.Comparison.UNVERIFIED) {
                 requireDigest(result.index(), node.nodeId(), node.digest());

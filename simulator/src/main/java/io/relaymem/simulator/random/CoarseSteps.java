@@ -131,7 +131,7 @@ final class CoarseSteps {
     }
 
     private int[] drawVoters() {
-        int size = cluster.getSettings().getMajority() + random.drawChoice(0, 0, 0, 1, 1, 2);
+        int size = cluster.getMembership().getMajority() + random.drawChoice(0, 0, 0, 1, 1, 2);
         if (cluster.getNodes().stream().noneMatch(this::holdsUncommittedFence) || !random.drawEvent(fenceDelayRate)) {
             return schedule.drawGroup(schedule.drawNode(), size);
         }
@@ -139,7 +139,7 @@ final class CoarseSteps {
                         schedule.drawNode(), cluster.getNodes().size()))
                 .mapToObj(cluster::getNode)
                 .sorted(Comparator.comparing(this::holdsUncommittedFence))
-                .limit(cluster.getSettings().getMajority())
+                .limit(cluster.getMembership().getMajority())
                 .mapToInt(SimulatedNode::getId)
                 .toArray();
     }
@@ -154,12 +154,12 @@ final class CoarseSteps {
     }
 
     private void runRequests(SimulatedNode node, int sizeAboveMajority) {
-        int[] group = schedule.drawGroup(node, cluster.getSettings().getMajority() + sizeAboveMajority);
+        int[] group = schedule.drawGroup(node, cluster.getMembership().getMajority() + sizeAboveMajority);
         script.runOnly(group);
         workload.submitWrites(node);
         workload.submitRecall(cluster.getNode(random.drawChoice(group)));
         if (random.nextBoolean()) {
-            workload.submitMigrationCommand(node);
+            workload.submitOperatorCommand(node);
         }
         cluster.getNetwork().deliverLatePackets(random.drawChoice(0, 0, 3));
         runGroup(node);

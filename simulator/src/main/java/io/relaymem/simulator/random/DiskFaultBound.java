@@ -1,9 +1,9 @@
 package io.relaymem.simulator.random;
 
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.state.Quorum;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterObserver;
-import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.NodeDisk;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
@@ -26,15 +26,22 @@ final class DiskFaultBound implements ClusterObserver {
     private final long[] oldCopyGenerations;
 
     private boolean exceeded;
+    private int toleratedCount;
 
     DiskFaultBound(SimulatedCluster cluster) {
         this.cluster = cluster;
-        this.durableStatuses = new DiskStatus[cluster.getSettings().nodeCount() + 1];
+        this.durableStatuses = new DiskStatus[ReplicaConfig.MAX_NODE_COUNT + 1];
         this.hasOldDisk = new boolean[durableStatuses.length];
         this.isRecovering = new boolean[durableStatuses.length];
         this.oldCopyGenerations = new long[durableStatuses.length];
         Arrays.fill(oldCopyGenerations, -1);
         Arrays.fill(durableStatuses, DiskStatus.CURRENT);
+        setMinVoterCount(cluster.getSettings().nodeCount());
+    }
+
+    /** An old disk can hold any earlier membership, so the smallest one sets the bound. */
+    void setMinVoterCount(int voterCount) {
+        toleratedCount = Math.max(1, (voterCount - 1) / 2);
     }
 
     @Override
@@ -80,13 +87,13 @@ final class DiskFaultBound implements ClusterObserver {
 
     /** The disk of a replaced machine is left intact, which is its most dangerous state. */
     boolean permitsWipe(SimulatedNode target) {
-        ClusterSettings settings = cluster.getSettings();
+
         return !target.isReplaced()
                 && (getOtherNodes(target).filter(this::mayHaveOldDisk).count() <= 1 || keepsFaultyMinority(target))
                 && getOtherNodes(target)
                                 .filter(node -> getWorstStatus(node) == DiskStatus.STALE)
                                 .count()
-                        < settings.nodeCount() - settings.getMajority();
+                        < toleratedCount;
     }
 
     /** Returns whether the disk may be corrupted or replaced with an old copy, which a reboot can make undetectable. */
@@ -103,7 +110,7 @@ final class DiskFaultBound implements ClusterObserver {
         return getOtherNodes(target)
                         .filter(node -> mayHaveOldDisk(node) || getWorstStatus(node) == DiskStatus.STALE)
                         .count()
-                < cluster.getSettings().nodeCount() - cluster.getSettings().getMajority();
+                < toleratedCount;
     }
 
     /** Returns whether a quorum would still qualify if {@code target} fell to {@code status}. Safety does not need it. */
@@ -111,7 +118,7 @@ final class DiskFaultBound implements ClusterObserver {
         if (target.isReplaced()) {
             return true;
         }
-        Quorum quorum = new Quorum(cluster.getSettings().createReplicaConfig(target.getId()));
+        Quorum quorum = new Quorum(cluster.getMembership());
         getOtherNodes(target).forEach(node -> quorum.add(node.getId(), getWorstStatus(node)));
         quorum.add(target.getId(), DiskStatus.min(status, getWorstStatus(target)));
         return quorum.isReached();

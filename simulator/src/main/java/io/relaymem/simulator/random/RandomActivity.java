@@ -24,6 +24,7 @@ public final class RandomActivity {
     private @Nullable DigestDifference digestDifference;
     private @Nullable HostFaults hostFaults;
     private @Nullable UpgradeFaults upgradeFaults;
+    private @Nullable MembershipFaults membershipFaults;
     private Runnable lateRetries = () -> {};
 
     public RandomActivity(Script script) {
@@ -66,6 +67,15 @@ public final class RandomActivity {
     void enableUpgradeFaults() {
         upgradeFaults = new UpgradeFaults(script);
         faults.addUpgradeFaults(upgradeFaults);
+    }
+
+    /** Replaces the migration commands by {@link MembershipFaults}, which keep at least {@code minVoterCount} voters. */
+    void enableMembershipFaults(int minVoterCount) {
+        membershipFaults = new MembershipFaults(script, minVoterCount);
+        cluster.addObserver(membershipFaults);
+        workload.setOperator(membershipFaults::changeMembership);
+        diskFaultBound.setMinVoterCount(minVoterCount);
+        schedule.preferMembers();
     }
 
     /** Adds the {@link HostFaults} to the faults that this run can draw. */
@@ -114,8 +124,7 @@ public final class RandomActivity {
         schedule.runRepeatedly(
                 durationNanos / random.drawChoice(5, 30), () -> workload.submitRecall(schedule.drawNode()));
         schedule.runRepeatedly(
-                durationNanos / random.drawChoice(3, 8, 20),
-                () -> workload.submitMigrationCommand(schedule.drawNode()));
+                durationNanos / random.drawChoice(3, 8, 20), () -> workload.submitOperatorCommand(schedule.drawNode()));
         schedule.runRepeatedly(durationNanos / random.drawChoice(2, 8, 25), () -> faults.injectFault(drawTarget()));
         schedule.runRepeatedly(durationNanos / 30, () -> cluster.getNetwork().deliverLatePackets(2));
         schedule.runRepeatedly(durationNanos / 6, () -> faults.saveDiskImage(schedule.drawNode()));
@@ -138,6 +147,9 @@ public final class RandomActivity {
         if (!check.hasQualifiedQuorum(cluster.getNodes())) {
             script.runFor(5 * cluster.getSettings().timeouts().electionNanos());
             return false;
+        }
+        if (membershipFaults != null) {
+            membershipFaults.waitUntilSettled();
         }
         if (digestDifference != null) {
             digestDifference.resolveDifference(check);

@@ -20,8 +20,16 @@ final class RandomSettings {
 
     static ClusterSettings drawSettings(SeededRandom random) {
         Timeouts timeouts = drawTimeouts(random);
+        return drawSettings(random, timeouts, random.drawChoice(3, 5, 5, 5, 5, 5, 5, 5, 5, 7));
+    }
+
+    static ClusterSettings drawSettings(SeededRandom random, int nodeCount) {
+        return drawSettings(random, drawTimeouts(random), nodeCount);
+    }
+
+    private static ClusterSettings drawSettings(SeededRandom random, Timeouts timeouts, int nodeCount) {
         return new ClusterSettings(
-                random.drawChoice(3, 5, 5, 5, 5, 5, 5, 5, 5, 7),
+                nodeCount,
                 timeouts,
                 drawLogLimits(random),
                 drawEngineOptions(random),

@@ -4,7 +4,9 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.event.SeededRandom;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Chooses where and when random actions happen, and cancels the pending ones when a part of the run ends. */
@@ -12,6 +14,7 @@ final class Schedule {
     private final SimulatedCluster cluster;
     private final SeededRandom random;
     private int generation;
+    private boolean prefersMembers;
 
     Schedule(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -44,8 +47,13 @@ final class Schedule {
         generation++;
     }
 
+    /** Makes draws avoid the many machines that a changing membership leaves behind. */
+    void preferMembers() {
+        prefersMembers = true;
+    }
+
     SimulatedNode drawNode() {
-        return random.drawElement(cluster.getMachines());
+        return random.drawElement(prefersMembers && random.drawEvent(800) ? cluster.getNodes() : cluster.getMachines());
     }
 
     /** Returns a node that considers itself the leader of {@code layer}, or any node if there is none. */
@@ -60,7 +68,14 @@ final class Schedule {
 
     /** Returns {@code size} distinct machine ids that include {@code member}. */
     int[] drawGroup(SimulatedNode member, int size) {
-        return random.drawNodeIds(cluster.getMachines().size(), member.getId(), size);
+        if (!prefersMembers) {
+            return random.drawNodeIds(cluster.getMachines().size(), member.getId(), size);
+        }
+        Set<Integer> group = new LinkedHashSet<>(List.of(member.getId()));
+        while (group.size() < Math.min(size, cluster.getNodes().size())) {
+            group.add(drawNode().getId());
+        }
+        return group.stream().mapToInt(Integer::intValue).toArray();
     }
 
     private SimulatedNode drawPreferredNode(Predicate<SimulatedNode> isPreferred) {

@@ -10,6 +10,7 @@ import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.event.SeededRandom;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The clients and the operator. A client repeats a write under the same request id until it has a result. */
 final class Workload {
@@ -20,6 +21,8 @@ final class Workload {
     private final RequestGenerator requests;
     private final Schedule schedule;
     private final Phase targetPhase;
+
+    private Consumer<SimulatedNode> operator = this::submitMigrationCommand;
 
     Workload(SimulatedCluster cluster, Schedule schedule) {
         this.cluster = cluster;
@@ -54,7 +57,15 @@ final class Workload {
     }
 
     /** Sends the step that leads from the node's phase towards the run's target, or a command that races with it. */
-    void submitMigrationCommand(SimulatedNode node) {
+    void setOperator(Consumer<SimulatedNode> value) {
+        operator = value;
+    }
+
+    void submitOperatorCommand(SimulatedNode node) {
+        operator.accept(node);
+    }
+
+    private void submitMigrationCommand(SimulatedNode node) {
         if (!node.isRunning()) {
             return;
         }

@@ -1,6 +1,7 @@
 package io.relaymem.simulator.script;
 
 import io.relaymem.api.WriteRequest;
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
@@ -25,6 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Ends all faults and requires progress: recalls on every node without any new write, then writes through every node,
@@ -69,7 +71,7 @@ public final class LivenessCheck {
     }
 
     /**
-     * Returns whether {@code nodes} include a quorum: a current majority, or all nodes with a majority plus one not stale. If a demotion
+     * Returns whether {@code nodes} include a quorum: a current majority, or all voters with few stale ones, also in each uncommitted membership. If a demotion
      * could change the result, the cluster first runs until any peer that knows of a higher disk generation has sent it.
      */
     public boolean hasQualifiedQuorum(List<SimulatedNode> nodes) {
@@ -133,11 +135,24 @@ public final class LivenessCheck {
     }
 
     private boolean hasQuorum(List<SimulatedNode> nodes, Function<SimulatedNode, DiskStatus> statusReader) {
-        List<DiskStatus> statuses = nodes.stream().map(statusReader).toList();
-        int majority = cluster.getSettings().getMajority();
+        return Stream.concat(
+                        Stream.of(cluster.getMembership()),
+                        nodes.stream().map(node -> node.getState().getMembership()))
+                .filter(membership ->
+                        membership.revision() >= cluster.getMembership().revision())
+                .allMatch(membership -> hasQuorum(
+                        membership,
+                        nodes.stream()
+                                .filter(node -> membership.isVoter(node.getId()))
+                                .map(statusReader)
+                                .toList()));
+    }
+
+    private static boolean hasQuorum(Membership membership, List<DiskStatus> statuses) {
+        int majority = membership.countVoters() / 2 + 1;
         return Collections.frequency(statuses, DiskStatus.CURRENT) >= majority
-                || (nodes.size() == cluster.getNodes().size()
-                        && statuses.size() - Collections.frequency(statuses, DiskStatus.STALE) > majority);
+                || (statuses.size() == membership.countVoters()
+                        && Collections.frequency(statuses, DiskStatus.STALE) < majority - 1);
     }
 
     private void requireCorrectWriteTime(SimulatedNode node) {

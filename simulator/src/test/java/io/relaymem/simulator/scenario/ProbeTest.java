@@ -181,7 +181,7 @@ class ProbeTest extends Scenario {
 
     private long computeContextHash(UUID clusterId) {
         NodeReports reports =
-                new NodeReports(clusterId, A, E, getNode(A).getReplica()::getReportView, getNode(A)::getEngine);
+                new NodeReports(clusterId, A, getNode(A).getReplica()::getReportView, getNode(A)::getEngine);
         return reports.createHeader(reports.getView()).contextHash();
     }
 

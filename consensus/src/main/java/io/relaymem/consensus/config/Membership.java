@@ -1,0 +1,80 @@
+package io.relaymem.consensus.config;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The nodes of a cluster. Bit n of a mask stands for the node id n. Only voters count in a quorum; learners receive the log.
+ *
+ * @param revision the number of changes since the cluster was created or restored
+ * @param highestId the highest id that has ever been a member
+ */
+public record Membership(int revision, int voterMask, int learnerMask, int highestId) {
+    public static final int ENCODED_BYTES = Integer.BYTES + 3;
+
+    public static Membership createInitial(int nodeCount) {
+        return new Membership(0, (2 << nodeCount) - 2, 0, nodeCount);
+    }
+
+    public static Membership decode(ByteBuffer input) {
+        return new Membership(input.getInt(), input.get() & 0xfe, input.get() & 0xfe, input.get());
+    }
+
+    public void encode(ByteBuffer output) {
+        output.putInt(revision).put((byte) voterMask).put((byte) learnerMask).put((byte) highestId);
+    }
+
+    public boolean isVoter(int nodeId) {
+        return (voterMask & (1 << nodeId)) != 0;
+    }
+
+    public boolean isMember(int nodeId) {
+        return ((voterMask | learnerMask) & (1 << nodeId)) != 0;
+    }
+
+    public int countVoters() {
+        return Integer.bitCount(voterMask);
+    }
+
+    public int getMajority() {
+        return countVoters() / 2 + 1;
+    }
+
+    public List<Integer> listVoters() {
+        return listNodes(voterMask);
+    }
+
+    public List<Integer> listLearners() {
+        return listNodes(learnerMask);
+    }
+
+    public List<Integer> listMembers() {
+        return listNodes(voterMask | learnerMask);
+    }
+
+    public Membership withLearner(int nodeId) {
+        return new Membership(revision + 1, voterMask, learnerMask | (1 << nodeId), Math.max(highestId, nodeId));
+    }
+
+    public Membership withVoter(int nodeId) {
+        return new Membership(revision + 1, voterMask | (1 << nodeId), learnerMask & ~(1 << nodeId), highestId);
+    }
+
+    public Membership withoutNode(int nodeId) {
+        return new Membership(revision + 1, voterMask & ~(1 << nodeId), learnerMask & ~(1 << nodeId), highestId);
+    }
+
+    /** Returns the number of nodes in {@code nodeMask} whose id is at most {@code nodeId}. */
+    public static int getRank(int nodeMask, int nodeId) {
+        return Integer.bitCount(nodeMask & ((2 << nodeId) - 1));
+    }
+
+    private static List<Integer> listNodes(int nodeMask) {
+        List<Integer> nodeIds = new ArrayList<>(Integer.bitCount(nodeMask));
+        for (int mask = nodeMask; mask != 0; mask &= mask - 1) {
+            nodeIds.add(Integer.numberOfTrailingZeros(mask));
+        }
+        return nodeIds;
+    }
+}
