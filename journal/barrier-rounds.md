@@ -110,5 +110,43 @@ On 32 idle vCPUs, one run each of the whole workload without events, the majorit
 **Decision.** Small rounds ask a majority up to a round trip of 3 ms. That saves a third of all packets and over 40% of those between zones, and costs about 0.1 ms at the median and 1 ms at p99, which
 takes this workload over the limit of 5 ms on this machine. At full size, the machines were busy moving packets, so the packets decide. To undo it, set `MAX_FAST_ROUND_TRIP_NANOS` to 1 ms.
 
-**What stands in the way of 6 packets.** The client needs 2.8. A write needs 12 between the nodes, which is 1.3 a request, and a round 4, shared by about 1.1 recalls. Wider spacing trades the median for
+**What stood in the way of 6 packets then.** The client needs 2.8. A write needs 12 between the nodes, which is 1.3 a request, and a round 4, shared by about 1.1 recalls. Wider spacing trades the median for
 little, as the third row shows. Not built: sending a commit position only with the next message (up to 0.4, but probes wait for it), and a reply that is also the next request.
+
+## Which messages the packets are
+
+A temporary counter in `PeerLink.flush` recorded the message types of each write to a socket. The delay line's total, minus those and the client's packets, gives TCP's bare acknowledgements.
+
+`./relaymem bench --workload fleet-share --rate 3500 --duration 10 --node-cpus 0`, with 3,000 namespaces, a warm-up of 14 s and no events, on 12 of 32 AMD EPYC vCPUs of a busy machine.
+**One run each**, and no wrong answer. Steal time is given because it decides the latencies more than the variant does.
+
+| Packets a second | Before (afb5e4ff) | Commits with the next entries | That, and shared near requests (1bf1b7aa) | That, with entries at once to only two followers |
+|---|---|---|---|---|
+| Barrier requests and replies | 10,600 | 10,660 | 9,220 | 9,040 |
+| Entries and acknowledgements, some with a barrier message | 2,790 | 2,830 | 2,810 | 2,240 |
+| Commit positions, some with a barrier reply | 1,310 | 80 | 90 | 60 |
+| Reports | 85 | 85 | 85 | 85 |
+| Bare acknowledgements of TCP | 2,600 | 2,500 | 2,300 | 2,200 |
+| **In all, for each request** (2.8 at the client) | **7.79** | **7.43** | **6.97** | 6.70 |
+| Recall p50, p99 in ms | 2.75, 5.38 | 2.59, 3.87 | 2.67, 4.19 | 2.67, 4.48 |
+| Write p50, p99 in ms | 4.61, 7.71 | 4.29, 5.79 | 4.45, 6.40 | 4.35, 6.82 |
+| Steal time | 1.2% | 0.1% | 0.3% | 0.9% |
+
+A second run of the second column had 1.4% of steal time, 7.22 packets, and a recall p50 of 2.82 ms: a slow machine batches more.
+
+- **Commits with the next entries: 0.36 packets.** Probes and `min_index` wait for commits, so a follower that serves either says so in its messages, and gets them at once.
+- **Shared near requests: 0.46.** A round waits 1.5 ms for another zone, so its request within the zone can leave up to 1.3 ms later, and serve the rounds that start meanwhile. That needed one new rule: a reply
+  counts for every earlier round. Waiting for 90% of the difference instead of 66% gave 6.84 packets, and a median of 2.90 ms with 1.7% of steal time.
+- **Entries at once to only the two nearest followers: 0.27. Rejected.** The others got them with a barrier reply or after 7.5 ms. Every write then needs three particular disks, and a slow one costs each
+  write that delay. The one disk of this machine cannot show that. It was a throwaway patch, and is in no commit.
+- **Wrong guess: that the bare acknowledgements followed the commit positions**, which arrive unanswered after the entries. They hardly fell. Linux acknowledges every second unanswered segment when it is read, so the likely source is
+  the replies of overlapping rounds. That was not traced.
+- **A reply that is also the next request was not built.** A request can join a reply only by waiting for one, or a reply by waiting for a request. Each link carries about one message a millisecond, so waiting 0.2 ms saves at most
+  18% of its requests (reasoned). Without waiting, 7 to 320 of 12,000 packets a second already held both.
+
+A full leader used to resign if its peers' reports showed space. With late commits, followers that were full through the same entries noticed one tick later, and `LogBudgetTest` found the leader resigning in favour of a node that
+then did not campaign. The ticks of real nodes are not aligned, so that race existed before. A leader now waits 120 ms.
+
+**What stands in the way of 6 packets.** Without waiting, a recall needs a request and a reply across zones, and two of each in the zone with one node: 2.1 packets a request. With the client's 2.8, the writes' 0.8
+and TCP's 0.7, that is 6.4 before any request within a zone. Not built: a ring for the lone node (to one peer, on to its neighbour, and back), which would save 0.26 and add a hop to a third of the recalls. The client's 0.8 are probably its
+acknowledgements of replies on otherwise idle connections.

@@ -153,6 +153,7 @@ final class ClusterFormatter {
                 nodeDirectory.relativize(directory.getSecretFile()),
                 node.id(),
                 listAddresses(),
+                /* initialNodeCount= */ null,
                 nodeDirectory.relativize(node.dataDir()),
                 witnessDirectory,
                 settings,

@@ -138,7 +138,10 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                 settings.snapshotMinBytes(), settings.snapshotIntervalMs(), settings.compactionIntervalMs()));
         return new NodeCoreConfig(
                 new ReplicaConfig(
-                        config.nodeId(), config.nodes().size(), Timeouts.createDefault(settings.leaseMs()), limits),
+                        config.nodeId(),
+                        config.countInitialNodes(),
+                        Timeouts.createDefault(settings.leaseMs()),
+                        limits),
                 NodeAddress.collectGenerations(config.nodes()),
                 config.toStorageConfig(),
                 EngineOptions.of(settings.dimension(), settings.maxMemoryBytes())

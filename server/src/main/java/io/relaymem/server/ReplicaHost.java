@@ -7,6 +7,7 @@ import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.Transport;
 import io.relaymem.consensus.request.MaintenanceOutcome;
+import io.relaymem.consensus.request.MembershipRequest;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReadSubmission;
@@ -116,7 +117,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         this.tokens = tokens;
         this.fileMaxMemoryBytes = config.settings().maxMemoryBytes();
         this.config = config;
-        this.membership = Membership.createInitial(config.nodes().size());
+        this.membership = Membership.createInitial(config.countInitialNodes());
         this.loop = loop;
         restoreSourceId =
                 new RestoreSourceFile(config.dataDir(), config.clusterId().toString()).readSourceId();
@@ -228,6 +229,12 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
         if (isLoaded()) {
             getReplica().onPeerDisconnected(nodeId);
         }
+    }
+
+    /** A node that does not serve may lack the entry that has added {@code nodeId}. */
+    @Override
+    public boolean needsPeer(int nodeId) {
+        return membership.isMember(nodeId) || !getView().servesRecalls();
     }
 
     @Override
@@ -380,6 +387,18 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     }
 
     @Override
+    public void changeMembership(MembershipRequest request, Consumer<MaintenanceOutcome> callback) {
+        // The caller answers with the status, whose addresses follow the generations only in the next poll.
+        getReplica()
+                .changeMembership(
+                        request,
+                        outcome -> loop.execute(() -> {
+                            poll();
+                            callback.accept(outcome);
+                        }));
+    }
+
+    @Override
     public void replaceMachine(ReplacementRequest request, Consumer<MaintenanceOutcome> callback) {
         getReplica().replaceMachine(request, callback);
     }
@@ -390,6 +409,7 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
             updateAddresses(replica.getGenerations());
         }
         if (tokens != null) {
+            tokens.getRecovery().onMembership(membership);
             tokens.getRecovery().onDiskStatus(replica.getState().getHardState().getHighestStatus());
         }
         long waitNanos = replica.poll();

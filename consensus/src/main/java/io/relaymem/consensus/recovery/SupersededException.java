@@ -7,7 +7,7 @@ import io.relaymem.consensus.config.Generations;
 public final class SupersededException extends RuntimeException {
     public SupersededException(int nodeId, int ownNumber, int successorNumber) {
         super(("another machine has replaced this one as node %d: its generation is %d, and this machine's is %d;"
-                        + " do not start this machine with this configuration again")
+                        + " do not start this machine with this configuration again. A node that was removed gets this message too")
                 .formatted(nodeId, successorNumber, ownNumber));
     }
 

@@ -125,7 +125,10 @@ public final class ViewPublisher {
         int mask = 0;
         Membership membership = context.getMembership();
         Generations generations = state.getHardState().generations();
-for (int nodeId = 1; nodeId <= membership.highestId() || generations.replacements().containsKey(nodeId); nodeId++) { Message.PeerReport report = peers.getReport(nodeId);
+        for (int nodeId = 1;
+                nodeId <= membership.highestId() || generations.replacements().containsKey(nodeId);
+                nodeId++) {
+            Message.PeerReport report = peers.getReport(nodeId);
             if (!membership.isVoter(nodeId)
                     || !peers.isReachable(nodeId, nowNanos)
                     || !report.mayLead()

@@ -79,6 +79,8 @@ public record ClusterView(
     }
 
     /** Returns whether a majority of the voters is available without {@code nodeId}. */
-public boolean hasMajorityWithout(int nodeId, Membership membership) { return Integer.bitCount(membership.voterMask() & ~unavailableNodeMask & ~(1 << nodeId)) >= membership.getMajority();
+    public boolean hasMajorityWithout(int nodeId, Membership membership) {
+        return Integer.bitCount(membership.voterMask() & ~unavailableNodeMask & ~(1 << nodeId))
+                >= membership.getMajority();
     }
 }

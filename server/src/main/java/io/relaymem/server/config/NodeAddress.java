@@ -51,17 +51,18 @@ public record NodeAddress(
     /** Returns the address of this node's latest machine according to {@code generations}. */
     public NodeAddress applyGenerations(Generations generations) {
         Generation latest = generations.getGeneration(id);
-        if (!latest.supersedes(toGeneration())) {
-            return this;
-        }
-        String[] fields = latest.address().split(" ", -1);
+        return latest.supersedes(toGeneration()) ? fromGeneration(id, latest) : this;
+    }
+
+    static NodeAddress fromGeneration(int id, Generation generation) {
+        String[] fields = generation.address().split(" ", -1);
         return new NodeAddress(
                 id,
                 fields[0],
                 Integer.parseInt(fields[1]),
                 Integer.parseInt(fields[2]),
                 Integer.parseInt(fields[3]),
-                latest.number());
+                generation.number());
     }
 
     private Generation toGeneration() {

@@ -8,6 +8,7 @@ import io.relaymem.storage.ClusterParameters;
 import io.relaymem.storage.StorageConfig;
 import io.relaymem.storage.StorageLimits;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The configuration of one node. {@link NodeConfigFile} reads and writes it.
  *
- * @param nodes all nodes of the cluster, with the ids 1 to n in order
+ * @param nodes all nodes of the cluster, removed ones too, with the ids 1 to n in order
+ * @param initialNodeCount the number of nodes with which the cluster was created; null for the length of {@code nodes}
  * @param fleet null if the cluster owns every slot
  */
 public record NodeConfig(
@@ -26,6 +28,7 @@ public record NodeConfig(
         Path secretFile,
         int nodeId,
         List<NodeAddress> nodes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer initialNodeCount,
         Path dataDir,
         Path witnessDir,
         NodeSettings settings,
@@ -51,6 +54,9 @@ public record NodeConfig(
         dialOverrides = List.copyOf(Objects.requireNonNullElse(dialOverrides, List.of()));
         ConfigChecks.requireRange("the length of nodes", nodes.size(), 1, ReplicaConfig.MAX_NODE_COUNT);
         ConfigChecks.requireRange("node_id", nodeId, 1, nodes.size());
+        if (initialNodeCount != null) {
+            ConfigChecks.requireRange("initial_node_count", initialNodeCount, 1, nodes.size());
+        }
         ConfigChecks.requireConsecutiveNodeIds(
                 nodes.stream().map(NodeAddress::id).toList());
         for (DialOverride override : dialOverrides) {
@@ -68,19 +74,29 @@ public record NodeConfig(
         return SlotRange.formatSlots(table.isInitialized() ? SlotRange.fromBitSet(table.getOwnedSlots()) : listSlots());
     }
 
+    public int countInitialNodes() {
+        return initialNodeCount == null ? nodes.size() : initialNodeCount;
+    }
+
     public NodeAddress getNode(int id) {
         return nodes.get(id - 1);
     }
 
-    /** Returns this configuration with the addresses of the replacements in {@code generations}. */
+    /** Returns this configuration with the addresses of the replaced and the added nodes in {@code generations}. */
     public NodeConfig applyGenerations(Generations generations) {
+        List<NodeAddress> latestNodes = new ArrayList<>(nodes);
+        latestNodes.replaceAll(node -> node.applyGenerations(generations));
+        for (int id = nodes.size() + 1; generations.replacements().containsKey(id); id++) {
+            latestNodes.add(NodeAddress.fromGeneration(id, generations.getGeneration(id)));
+        }
         return new NodeConfig(
                 version,
                 clusterName,
                 clusterId,
                 secretFile,
                 nodeId,
-                nodes.stream().map(node -> node.applyGenerations(generations)).toList(),
+                latestNodes,
+                latestNodes.size() == nodes.size() ? initialNodeCount : Integer.valueOf(countInitialNodes()),
                 dataDir,
                 witnessDir,
                 settings,
@@ -95,7 +111,7 @@ public record NodeConfig(
                 witnessDir,
                 clusterId.toString(),
                 nodeId,
-                new ClusterParameters(nodes.size(), settings.dimension(), SlotRange.formatSlots(listSlots())),
+                new ClusterParameters(countInitialNodes(), settings.dimension(), SlotRange.formatSlots(listSlots())),
                 StorageLimits.DEFAULT.limitSegmentBytes(NodeSettings.computeLogBudgetBytes(settings.maxMemoryBytes())));
     }
 
@@ -108,6 +124,7 @@ public record NodeConfig(
                 directory.resolve(secretFile),
                 nodeId,
                 nodes,
+                initialNodeCount,
                 directory.resolve(dataDir),
                 directory.resolve(witnessDir),
                 settings,

@@ -1,8 +1,11 @@
 package io.relaymem.server.http;
 
+import com.google.common.collect.ImmutableMap;
 import io.relaymem.api.parse.CommandParameters;
 import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.request.MaintenanceOutcome;
+import io.relaymem.consensus.request.MembershipRequest;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.view.ClusterView;
@@ -18,7 +21,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Validates the commands that change settings, transfer leadership and replace a machine, and passes them to the replica. */
+/** Validates the commands that change settings, transfer leadership, and add, remove or replace a machine, and passes them to the replica. */
 final class MaintenanceCommands {
     private static final Logger LOGGER = LoggerFactory.getLogger(MaintenanceCommands.class);
     private static final int MAX_PORT = 65_535;
@@ -29,13 +32,22 @@ final class MaintenanceCommands {
             CommandParameters.Type.INTEGER);
     private static final Map<String, CommandParameters.Type> TRANSFER_PARAMETERS =
             Map.of("to", CommandParameters.Type.INTEGER);
-    private static final Map<String, CommandParameters.Type> REPLACEMENT_PARAMETERS = Map.of(
-            "id", CommandParameters.Type.INTEGER,
-            "host", CommandParameters.Type.STRING,
-            "resp_port", CommandParameters.Type.INTEGER,
-            "http_port", CommandParameters.Type.INTEGER,
-            "peer_port", CommandParameters.Type.INTEGER,
-            "accept_data_loss", CommandParameters.Type.BOOLEAN);
+    private static final Map<String, CommandParameters.Type> ADDRESS_PARAMETERS = Map.of(
+            "id",
+            CommandParameters.Type.INTEGER,
+            "host",
+            CommandParameters.Type.STRING,
+            "resp_port",
+            CommandParameters.Type.INTEGER,
+            "http_port",
+            CommandParameters.Type.INTEGER,
+            "peer_port",
+            CommandParameters.Type.INTEGER);
+    private static final Map<String, CommandParameters.Type> REPLACEMENT_PARAMETERS =
+            ImmutableMap.<String, CommandParameters.Type>builder()
+                    .putAll(ADDRESS_PARAMETERS)
+                    .put("accept_data_loss", CommandParameters.Type.BOOLEAN)
+                    .buildOrThrow();
 
     private final ReplicaGateway replica;
     private final Consumer<HttpExchange> statusSender;
@@ -65,12 +77,32 @@ final class MaintenanceCommands {
 
     void replaceMachine(HttpExchange exchange, byte[] body) {
         CommandParameters parameters = CommandParameters.parseBody(body, REPLACEMENT_PARAMETERS);
-        NodeAddress address = parseAddress(parameters);
+        NodeAddress address = parseAddress(parameters, requireNodeId(parameters, "id"));
         requireUnusedAddress(address);
         ReplacementRequest request =
                 new ReplacementRequest(address.id(), address.encodeAddress(), parameters.isEnabled("accept_data_loss"));
         LOGGER.warn("An operator sent {}", request);
         runCommand(exchange, callback -> replica.replaceMachine(request, callback));
+    }
+
+    void addMember(HttpExchange exchange, byte[] body) {
+        CommandParameters parameters = CommandParameters.parseBody(body, ADDRESS_PARAMETERS);
+        NodeAddress address =
+                parseAddress(parameters, parameters.requireInteger("id", 1, ReplicaConfig.MAX_NODE_COUNT));
+        requireUnusedAddress(address);
+        changeMembership(exchange, MembershipRequest.Kind.ADD, address);
+    }
+
+    void removeMember(HttpExchange exchange, byte[] body) {
+        CommandParameters parameters = CommandParameters.parseBody(body, Map.of("id", CommandParameters.Type.INTEGER));
+        changeMembership(
+                exchange, MembershipRequest.Kind.REMOVE, replica.getConfig().getNode(requireNodeId(parameters, "id")));
+    }
+
+    private void changeMembership(HttpExchange exchange, MembershipRequest.Kind kind, NodeAddress address) {
+        MembershipRequest request = new MembershipRequest(kind, address.id(), address.encodeAddress());
+        LOGGER.warn("An operator sent {}", request);
+        runCommand(exchange, callback -> replica.changeMembership(request, callback));
     }
 
     private static SettingsChange parseChange(CommandParameters parameters) {
@@ -86,10 +118,10 @@ final class MaintenanceCommands {
         return parameters.requireInteger(name, 1, replica.getConfig().nodes().size());
     }
 
-    private NodeAddress parseAddress(CommandParameters parameters) {
+    private static NodeAddress parseAddress(CommandParameters parameters, int nodeId) {
         try {
             return new NodeAddress(
-                    requireNodeId(parameters, "id"),
+                    nodeId,
                     parameters.requireString("host"),
                     parameters.requireInteger("resp_port", 1, MAX_PORT),
                     parameters.requireInteger("http_port", 1, MAX_PORT),

@@ -60,6 +60,8 @@ public final class OperatorEndpoints {
         postHandlers.put("/v1/settings", maintenance::changeSettings);
         postHandlers.put("/v1/upgrade/finalize", maintenance::finalizeUpgrade);
         postHandlers.put("/v1/leader/transfer", maintenance::transferLeadership);
+        postHandlers.put("/v1/members/add", maintenance::addMember);
+        postHandlers.put("/v1/members/remove", maintenance::removeMember);
         postHandlers.put("/v1/recovery/replace-node", maintenance::replaceMachine);
         postHandlers.put("/v1/zones", new ZoneEndpoint(statusSource, this::sendStatus)::changeZones);
         postHandlers.put("/v1/tokens/revoke", new TokenEndpoint(statusSource, tokens)::revokeToken);

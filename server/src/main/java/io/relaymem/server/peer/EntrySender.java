@@ -1,5 +1,6 @@
 package io.relaymem.server.peer;
 
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Envelope;
@@ -56,10 +57,10 @@ public final class EntrySender implements Transport, PeerListener {
         this.replicaTransport = replicaTransport;
         loop = new IoLoop("entry-sender", onFatalError);
         transport = new PeerTransport(config, loop, this, /* isEntrySender= */ true);
-        linksByNodeId = new PeerLink[config.nodes().size() + 1];
-        for (NodeAddress node : config.nodes()) {
-            if (node.id() != config.nodeId()) {
-                linksByNodeId[node.id()] = transport.getLink(node.id(), TrafficClass.ENTRIES);
+        linksByNodeId = new PeerLink[ReplicaConfig.MAX_NODE_COUNT + 1];
+        for (int nodeId = 1; nodeId < linksByNodeId.length; nodeId++) {
+            if (nodeId != config.nodeId()) {
+                linksByNodeId[nodeId] = transport.getLink(nodeId, TrafficClass.ENTRIES);
             }
         }
         loop.start(() -> {

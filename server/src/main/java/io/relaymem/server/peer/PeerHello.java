@@ -10,6 +10,7 @@ import java.util.UUID;
  * The first frame in each direction of a peer connection. A random nonce follows these fields, and then the highest
  * cluster version of the build, which release 1da26b19 omits and ignores.
  *
+ * @param nodeCount the number of nodes with which the cluster was created
  * @param receiverGeneration the highest generation number of the receiver's node id that the sender knows
  */
 record PeerHello(

@@ -45,7 +45,10 @@ final class PeerLink {
     private final IoLoop loop;
     private PeerHello hello;
     private String host;
-    private DialTarget target;
+
+    /** Null until the node id has an address. */
+    private @Nullable DialTarget target;
+
     private volatile @Nullable PeerConnection connection;
     private boolean sentSinceTick;
     private int silentTickCount;
@@ -55,7 +58,7 @@ final class PeerLink {
     /** The outgoing channel that is connecting or in its handshake. */
     private @Nullable Channel dialedChannel;
 
-    PeerLink(PeerTransport transport, PeerHello hello, String host, DialTarget target) {
+    PeerLink(PeerTransport transport, PeerHello hello, String host, @Nullable DialTarget target) {
         this.transport = transport;
         this.hello = hello;
         this.host = host;
@@ -140,7 +143,7 @@ final class PeerLink {
         if (isHealthy || dialedChannel != null) {
             return;
         }
-        if (isDialer() || isProbeDue()) {
+        if (target != null && transport.getListener().needsPeer(hello.receiver()) && (isDialer() || isProbeDue())) {
             InetSocketAddress address = target.findAddress(this::dialIfNeeded);
             if (address != null) {
                 dialAddress(address);

@@ -17,6 +17,11 @@ public interface PeerListener {
     /** The established connection to {@code nodeId} was closed, which usually means that its process ended. */
     void onDisconnected(int nodeId);
 
+    /** Returns false for a removed node, which is then not dialed. */
+    default boolean needsPeer(int nodeId) {
+        return true;
+    }
+
     /** Returns the revocations that every peer must learn. A later result contains each earlier one. */
     default Revocations getRevocations() {
         return Revocations.NONE;

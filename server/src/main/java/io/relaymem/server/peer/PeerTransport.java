@@ -3,6 +3,7 @@ package io.relaymem.server.peer;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.ClientAuth;
+import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.Transport;
 import io.relaymem.consensus.view.NodeVersions;
@@ -57,9 +58,9 @@ public final class PeerTransport implements Transport {
         tls = NodeTls.loadIfConfigured(config, ClientAuth.REQUIRE);
         NodeAddress local = config.getNode(config.nodeId());
         listenAddress = Sockets.resolveAddress(local.host(), local.peerPort());
-        for (NodeAddress peer : config.nodes()) {
-            if (peer.id() != local.id()) {
-                addLinks(peer);
+        for (int peerId = 1; peerId <= ReplicaConfig.MAX_NODE_COUNT; peerId++) {
+            if (peerId != local.id()) {
+                addLinks(peerId);
             }
         }
     }
@@ -184,7 +185,7 @@ public final class PeerTransport implements Transport {
 
     /** An override stands for the configured address, so it applies to a replacement only if that has the same one. */
     private DialTarget createDialTarget(NodeAddress peer) {
-        NodeAddress configured = config.getNode(peer.id());
+        NodeAddress configured = peer.id() <= config.nodes().size() ? config.getNode(peer.id()) : peer;
         boolean hasConfiguredAddress =
                 peer.host().equals(configured.host()) && peer.peerPort() == configured.peerPort();
         DialOverride address = config.dialOverrides().stream()
@@ -198,18 +199,27 @@ public final class PeerTransport implements Transport {
         return isEntrySender ? List.of(TrafficClass.ENTRIES) : List.of(TrafficClass.values());
     }
 
-    private void addLinks(NodeAddress peer) {
+    /** An id beyond the configuration may be added later, under a generation above 0. It can connect before this node knows its address. */
+    private void addLinks(int peerId) {
+        boolean isConfigured = peerId <= config.nodes().size();
         for (TrafficClass trafficClass : listTrafficClasses()) {
             PeerHello hello = new PeerHello(
                     config.clusterId(),
-                    config.nodes().size(),
+                    config.countInitialNodes(),
                     config.settings().dimension(),
                     config.nodeId(),
                     config.getNode(config.nodeId()).generation(),
-                    peer.id(),
-                    peer.generation(),
+                    peerId,
+                    isConfigured ? config.getNode(peerId).generation() : 1,
                     trafficClass);
-            links.add(new PeerLink(this, hello, peer.host(), createDialTarget(peer)));
+            links.add(
+                    isConfigured
+                            ? new PeerLink(
+                                    this,
+                                    hello,
+                                    config.getNode(peerId).host(),
+                                    createDialTarget(config.getNode(peerId)))
+                            : new PeerLink(this, hello, "", null));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.relaymem.server.request;
 
 import io.relaymem.consensus.request.MaintenanceOutcome;
+import io.relaymem.consensus.request.MembershipRequest;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReplacementRequest;
@@ -28,6 +29,8 @@ public interface ReplicaGateway extends RequestGateway {
     void requestTransfer(int targetId, Consumer<MaintenanceOutcome> callback);
 
     void replaceMachine(ReplacementRequest request, Consumer<MaintenanceOutcome> callback);
+
+    void changeMembership(MembershipRequest request, Consumer<MaintenanceOutcome> callback);
 
     void changeSettings(SettingsChange change, Consumer<MaintenanceOutcome> callback);
 

@@ -31,10 +31,7 @@ public final class ClientSecurity implements AutoCloseable {
         Path tokensFile = config.security().tokensFile();
         tokens = tokensFile == null
                 ? null
-                : new TokenStore(
-                        tokensFile,
-                        new RevocationFile(config.dataDir()),
-                        config.nodes().size());
+                : new TokenStore(tokensFile, new RevocationFile(config.dataDir()), config.countInitialNodes());
     }
 
     private ClientSecurity() {

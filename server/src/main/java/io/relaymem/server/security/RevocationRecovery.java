@@ -1,5 +1,6 @@
 package io.relaymem.server.security;
 
+import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.server.security.RevocationFile.Integrity;
 import java.util.BitSet;
@@ -15,7 +16,8 @@ import java.util.BitSet;
 public final class RevocationRecovery {
     private final BitSet reportingPeerIds = new BitSet();
     private final int peerCount;
-    private final int requiredPeerCount;
+    private int requiredPeerCount;
+    private int voterMask = -1;
     private final Integrity integrity;
     private boolean needsAllPeers;
     private volatile DiskStatus diskStatus;
@@ -36,6 +38,15 @@ public final class RevocationRecovery {
     public void onPeerReport(int nodeId) {
         reportingPeerIds.set(nodeId);
         updateCompletion();
+    }
+
+    /** After a change of the membership, only its voters count. */
+    public void onMembership(Membership membership) {
+        if (membership.revision() > 0 && membership.voterMask() != voterMask) {
+            voterMask = membership.voterMask();
+            requiredPeerCount = membership.countVoters() / 2;
+            updateCompletion();
+        }
     }
 
     public void onDiskStatus(DiskStatus status) {
@@ -61,7 +72,10 @@ public final class RevocationRecovery {
 
     private void updateCompletion() {
         needsAllPeers &= diskStatus != DiskStatus.CURRENT && reportingPeerIds.cardinality() < peerCount;
-        boolean hasMajority = reportingPeerIds.cardinality() >= requiredPeerCount;
+        boolean hasMajority = reportingPeerIds.stream()
+                        .filter(nodeId -> (voterMask & (1 << nodeId)) != 0)
+                        .count()
+                >= requiredPeerCount;
         knownLoss = !hasMajority && (integrity == Integrity.DAMAGED || diskStatus == DiskStatus.STALE);
         complete =
                 (hasMajority && !needsAllPeers) || (integrity == Integrity.INTACT && diskStatus == DiskStatus.CURRENT);

@@ -103,7 +103,9 @@ public final class NodeMetrics {
         ReplicaProgress progress = report.progress();
         return List.of(
                 createGauge(
-                        "nodes", "Nodes of the cluster", report.config().nodes().size()),
+                        "nodes",
+                        "Nodes of the cluster",
+                        report.progress().membership().listMembers().size()),
                 createStateGauge(
                         "disk_status",
                         "1 for the lower disk status of the two layers",

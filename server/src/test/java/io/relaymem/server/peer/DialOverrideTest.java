@@ -54,6 +54,7 @@ class DialOverrideTest {
                 config.secretFile(),
                 config.nodeId(),
                 config.nodes(),
+                config.initialNodeCount(),
                 config.dataDir(),
                 config.witnessDir(),
                 config.settings(),

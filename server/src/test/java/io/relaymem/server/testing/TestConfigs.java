@@ -55,6 +55,7 @@ public final class TestConfigs {
                         secretFile,
                         node.id(),
                         nodes,
+                        /* initialNodeCount= */ null,
                         directory.resolve("data" + node.id()),
                         directory.resolve("witness"),
                         settings,
