@@ -41,6 +41,12 @@ Answering those without the store changed nothing alone. With the narrower rule 
 `nineOfTenElectionsEndWithinTwelveFsyncs`. Waiting for the rival without raising the backoff failed both. So the rule stays, and this
 miss is not fixed. [Seed 127383](quorum-waited-for-downloads.md) shows it.
 
+## Unless all voters grant
+
+A later change of the schedules made seed 23 miss the same deadline: the only electable node waited 0.92 s for a rival that had given up, although all four peers had granted its pre-vote. A candidate
+refuses pre-votes until its round times out. So the node now starts its backoff as before, but campaigns at once if the remaining replies make the pre-vote unanimous. Unlike the narrower rule above, this never acts
+before the rival's reply has arrived, and `SlowElectionTest` passes. The percentiles were not measured again. While a node is down, the wait remains.
+
 ## Lasting partial partitions
 
 No test required progress while links stay broken. `PartialPartitionTest` breaks half of the directed links outside a fully connected

@@ -79,3 +79,11 @@
     - in: consensus.state.RoundTrips
       from: "&& nowNanos - peer.sampleNanos < maxSampleAgeNanos"
       to: ""
+
+- name: unanimous_pre_vote_waits
+  rule: A node does not wait for a rival if all voters grant its pre-vote
+  test: scenario.ElectionBackoffTest#candidateWithALowerEpochIsElectedWithinASecond
+  edits:
+    - in: consensus.election.Election
+      from: "(context.getMembership().voterMask() & ~grantorMask) == 0"
+      to: "false"

@@ -56,6 +56,12 @@ public final class Election {
     private long preVoteId;
     private @Nullable Quorum preVotes;
 
+    /** The nodes that have granted the last pre-vote. */
+    private int grantorMask;
+
+    /** Whether that pre-vote has revealed a higher epoch, for whose candidate this node waits unless all voters grant. */
+    private boolean isAwaitingRival;
+
     public Election(ReplicaState state, ElectionRules rules, Leader leader, StepDuration stepDuration) {
         this.state = state;
         this.context = state.getContext();
@@ -184,7 +190,13 @@ public final class Election {
     }
 
     public void onPreVoteReply(int nodeId, Message.PreVoteReply reply) {
-        if (preVotes == null || reply.roundId() != preVoteId || state.isRefusing(layer)) {
+        if ((preVotes == null && !isAwaitingRival) || reply.roundId() != preVoteId || state.isRefusing(layer)) {
+            return;
+        }
+        grantorMask |= reply.granted() ? 1 << nodeId : 0;
+        if (preVotes == null) {
+            state.observeEpoch(layer, reply.epoch());
+            campaignIfUnopposed();
             return;
         }
         boolean revealsRival = reply.epoch() > state.getEpoch(layer) && electionCount > ELECTIONS_WITHOUT_BACKOFF;
@@ -192,6 +204,8 @@ public final class Election {
         if (revealsRival) {
             // Its request still waits for an fsync. A higher epoch would depose it, and be deposed in the same way.
             supportCandidate(ClusterView.NO_NODE, timeouts.electionNanos() / 2);
+            isAwaitingRival = true;
+            campaignIfUnopposed();
         } else if (reply.granted()) {
             preVotes.add(nodeId, reply.status());
             if (preVotes.isReached()) {
@@ -220,7 +234,16 @@ public final class Election {
         QuorumRound.sendReply(state, candidateId, request, granted);
     }
 
+    /** A candidate refuses pre-votes until its round times out, so the rival has given up. */
+    private void campaignIfUnopposed() {
+        if ((context.getMembership().voterMask() & ~grantorMask) == 0) {
+            startCampaign();
+        }
+    }
+
     private void startPreVote() {
+        grantorMask = 0;
+        isAwaitingRival = false;
         preVoteId = context.ports().random().nextLong();
         preVotes = new Quorum(context.getMembership());
         context.broadcast(
@@ -269,6 +292,7 @@ public final class Election {
         campaignNanos = supportEndNanos + rules.getCampaignDelayNanos() + jitterNanos;
         preVotes = null;
         hasAwaitedCandidate = false;
+        isAwaitingRival = false;
         remainingFastRetryCount = 0;
     }
 

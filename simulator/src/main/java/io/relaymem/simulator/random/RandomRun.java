@@ -27,7 +27,8 @@ public final class RandomRun {
     /** In five of this many seeds, the disks have 4 KiB to 1 MiB for the entries of lagging peers. */
     private static final int RETENTION_SEED_INTERVAL = 17;
 
-    private static final int CONNECTION_SEED_INTERVAL = 199; private static final int MEMBERSHIP_SEED_INTERVAL = 19;
+    private static final int CONNECTION_SEED_INTERVAL = 199;
+    private static final int MEMBERSHIP_SEED_INTERVAL = 19;
 
     /** What a run did. {@code failure} is null if it passed. */
     public record Result(
@@ -92,10 +93,18 @@ public final class RandomRun {
                                             runSchedule(restored, new ClockFaults(restored.getCluster(), seed), seed))
                             .runRestores(script);
                 }
-                Consumer<SimulatedCluster> tracer = further -> { if (traceOutput != null) { further.addObserver(new TracePrinter(further, traceOutput)); } further.addObserver(traceHash); };
-if (Math.floorMod(seed, CONNECTION_SEED_INTERVAL) == 0) {
-                    RandomConnections.runSeed(seed, tracer); }
-if (Math.floorMod(seed, MEMBERSHIP_SEED_INTERVAL) == 0) { MembershipRun.runSeed(seed, tracer); }
+                Consumer<SimulatedCluster> tracer = further -> {
+                    if (traceOutput != null) {
+                        further.addObserver(new TracePrinter(further, traceOutput));
+                    }
+                    further.addObserver(traceHash);
+                };
+                if (Math.floorMod(seed, CONNECTION_SEED_INTERVAL) == 0) {
+                    RandomConnections.runSeed(seed, tracer);
+                }
+                if (Math.floorMod(seed, MEMBERSHIP_SEED_INTERVAL) == 0) {
+                    MembershipRun.runSeed(seed, tracer);
+                }
             } catch (RuntimeException | AssertionError error) {
                 failure = error;
             }

@@ -16,18 +16,23 @@ class ElectionBackoffTest extends Scenario {
 
     @Test
     void candidateWithTheHighestEpochIsElectedWithinASecond() {
-        assertElectedWithinASecond(CAMPAIGN_COUNT);
+        assertElectedWithinASecond(CAMPAIGN_COUNT, A, B, C, D, E);
+    }
+
+    @Test
+    void candidateWithALowerEpochIsElectedWithinASecond() {
+        assertElectedWithinASecond(CAMPAIGN_COUNT + 1, A, B, C, D, E);
     }
 
     @Test
     @ExpectedToFail(
-            value = "a higher epoch in a pre-vote reply causes a backoff, even if its election has ended",
+            value = "a higher epoch in a pre-vote reply causes a backoff, unless all voters grant",
             withExceptions = AssertionError.class)
-    void candidateWithALowerEpochIsElectedWithinASecond() {
-        assertElectedWithinASecond(CAMPAIGN_COUNT + 1);
+    void candidateWithALowerEpochIsElectedWithinASecondWithoutOneNode() {
+        assertElectedWithinASecond(CAMPAIGN_COUNT + 1, A, B, C, D);
     }
 
-    private void assertElectedWithinASecond(int peerCampaignCount) {
+    private void assertElectedWithinASecond(int peerCampaignCount, int... runningIds) {
         script.enterRaftPhase(A);
         getNode(A).restartProcess(CrashKind.PROCESS);
         for (int nodeId = A; nodeId <= E; nodeId++) {
@@ -42,7 +47,7 @@ class ElectionBackoffTest extends Scenario {
             }
         }
 
-        script.runAll().allowElections();
+        script.runOnly(runningIds).allowElections();
         script.runFor(SECOND);
 
         assertThat(getNode(C).isLeader(RAFT)).isTrue();

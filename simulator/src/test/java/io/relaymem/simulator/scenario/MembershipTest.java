@@ -180,7 +180,9 @@ class MembershipTest extends Scenario {
         Interceptor requests =
                 holdMessages(MessageFilter.ofType(Message.ControlRequest.class).from(B));
         assertThat(runCommand(B, Kind.REMOVE, C)).isInstanceOf(MaintenanceOutcome.Unavailable.class);
-        runCommand(A, Kind.REMOVE, E); deliverHeldMessages(requests, A); assertThat(getState(A).getMembership().listVoters()).containsExactly(A, B, C, D);
+        runCommand(A, Kind.REMOVE, E);
+        deliverHeldMessages(requests, A);
+        assertThat(getState(A).getMembership().listVoters()).containsExactly(A, B, C, D);
     }
 
     @Test
@@ -244,13 +246,17 @@ class MembershipTest extends Scenario {
     }
 
     /** The members send it nothing. In a server, the hello of its next connection has this effect. */
-private void assertStopsAtFirstContact(SimulatedNode removed, int memberId) {
- Interceptor reports = holdMessages(MessageFilter.ofType(Message.PeerReport.class).from(memberId));
- script.runUntil("a member reports", reports::hasPackets); reports.stopIntercepting();
- script.getNetwork().deliverPacket(reports.getPackets().getFirst().withReceiver(removed.getId()));
- exchangeMessages(); assertThat(removed.isRunning()).isFalse(); }
+    private void assertStopsAtFirstContact(SimulatedNode removed, int memberId) {
+        Interceptor reports =
+                holdMessages(MessageFilter.ofType(Message.PeerReport.class).from(memberId));
+        script.runUntil("a member reports", reports::hasPackets);
+        reports.stopIntercepting();
+        script.getNetwork().deliverPacket(reports.getPackets().getFirst().withReceiver(removed.getId()));
+        exchangeMessages();
+        assertThat(removed.isRunning()).isFalse();
+    }
 
-private void assertMembershipIsFixed() {
+    private void assertMembershipIsFixed() {
         assertThat(runCommand(B, Kind.REMOVE, E)).isInstanceOf(MaintenanceOutcome.Rejected.class);
         proposeRemoval(A, E);
         assertThat(getState(A).getMembership().revision()).isZero();
