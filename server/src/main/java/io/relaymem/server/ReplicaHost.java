@@ -2,7 +2,6 @@ package io.relaymem.server;
 
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.Transport;
@@ -18,6 +17,7 @@ import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.view.ClockStatus;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.config;
 
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.NodeVersions;
 
 /**

@@ -1,7 +1,7 @@
 package io.relaymem.consensus.log;
 
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.Membership;
+import io.relaymem.consensus.view.Membership;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 

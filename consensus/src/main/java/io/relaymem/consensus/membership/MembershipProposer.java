@@ -1,7 +1,6 @@
 package io.relaymem.consensus.membership;
 
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.MembershipChange;
@@ -9,6 +8,7 @@ import io.relaymem.consensus.replication.Leader;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.Membership;
 
 /** The leader's rules for a change of the membership, and the promotion of learners. See journal/membership.md. */
 public final class MembershipProposer {

@@ -2,7 +2,6 @@ package io.relaymem.consensus.membership;
 
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
@@ -16,6 +15,7 @@ import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

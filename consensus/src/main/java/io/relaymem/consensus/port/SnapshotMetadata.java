@@ -1,12 +1,12 @@
 package io.relaymem.consensus.port;
 
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.LeaderHistory;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.numbering.ClientNumbering;
 import io.relaymem.consensus.numbering.HistoryOrigin;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.NodeVersions;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.relaymem.consensus.read;
 
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.Membership;
 
 /**
  * The nodes whose replies count together: the voters of one configuration, which each of them holds as its latest durable one. A

@@ -1,12 +1,12 @@
 package io.relaymem.consensus.replication;
 
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.state.Quorum;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Membership;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;

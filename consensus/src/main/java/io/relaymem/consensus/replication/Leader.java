@@ -1,6 +1,5 @@
 package io.relaymem.consensus.replication;
 
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.log.Checksums;
 import io.relaymem.consensus.log.EntryLog;
@@ -21,6 +20,7 @@ import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Membership;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

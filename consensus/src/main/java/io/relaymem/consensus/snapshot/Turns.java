@@ -1,7 +1,7 @@
 package io.relaymem.consensus.snapshot;
 
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.view.Membership;
 
 /**
  * Gives each node one turn per interval, evenly spaced by the wall clock, so that restarts do not bring the nodes' turns

@@ -1,6 +1,5 @@
 package io.relaymem.consensus.state;
 
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Fence;
@@ -10,6 +9,7 @@ import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.numbering.ClientNumbering;
 import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.consensus.port.SnapshotMetadata;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;

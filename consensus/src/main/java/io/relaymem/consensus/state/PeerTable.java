@@ -1,6 +1,5 @@
 package io.relaymem.consensus.state;
 
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
@@ -13,6 +12,7 @@ import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.time.ClusterClock;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Membership;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 

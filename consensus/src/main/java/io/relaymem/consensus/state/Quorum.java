@@ -1,7 +1,7 @@
 package io.relaymem.consensus.state;
 
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Membership;
 
 /**
  * Counts distinct voters by status. A quorum is a majority of current voters, or all voters if at most a majority minus two are

@@ -1,13 +1,13 @@
 package io.relaymem.consensus.state;
 
 import io.relaymem.consensus.config.LogLimits;
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.ReplicaPorts;
+import io.relaymem.consensus.view.Membership;
 import java.util.function.Function;
 import java.util.function.Supplier;
 

@@ -1,6 +1,5 @@
 package io.relaymem.consensus.state;
 
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.EntryFormat;
@@ -16,6 +15,7 @@ import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.WriteAheadLog;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.consensus.view.Phase;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,6 @@
 package io.relaymem.consensus.state;
 
 import io.relaymem.consensus.config.Generation;
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.EntryType;
@@ -13,6 +12,7 @@ import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.LastWriteTable;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.ReportView;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

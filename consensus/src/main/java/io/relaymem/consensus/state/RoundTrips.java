@@ -1,8 +1,8 @@
 package io.relaymem.consensus.state;
 
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.message.TimestampEcho;
+import io.relaymem.consensus.view.Membership;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
 

@@ -1,7 +1,6 @@
 package io.relaymem.consensus.status;
 
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
@@ -17,6 +16,7 @@ import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
 import java.util.List;

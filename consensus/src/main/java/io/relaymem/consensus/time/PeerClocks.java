@@ -1,9 +1,9 @@
 package io.relaymem.consensus.time;
 
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.message.ClockReading;
 import io.relaymem.consensus.state.ReplicaContext;
+import io.relaymem.consensus.view.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

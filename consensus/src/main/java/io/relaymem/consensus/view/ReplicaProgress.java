@@ -1,6 +1,5 @@
 package io.relaymem.consensus.view;
 
-import io.relaymem.consensus.config.Membership;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

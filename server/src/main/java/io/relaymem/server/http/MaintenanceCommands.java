@@ -3,12 +3,12 @@ package io.relaymem.server.http;
 import com.google.common.collect.ImmutableMap;
 import io.relaymem.api.parse.CommandParameters;
 import io.relaymem.api.parse.RequestErrors;
-import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MembershipRequest;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.SettingsChange;
@@ -87,8 +87,7 @@ final class MaintenanceCommands {
 
     void addMember(HttpExchange exchange, byte[] body) {
         CommandParameters parameters = CommandParameters.parseBody(body, ADDRESS_PARAMETERS);
-        NodeAddress address =
-                parseAddress(parameters, parameters.requireInteger("id", 1, ReplicaConfig.MAX_NODE_COUNT));
+        NodeAddress address = parseAddress(parameters, parameters.requireInteger("id", 1, Membership.MAX_NODE_ID));
         requireUnusedAddress(address);
         changeMembership(exchange, MembershipRequest.Kind.ADD, address);
     }

@@ -3,7 +3,7 @@ package io.relaymem.server.probe;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.probe.ReportHeader;
-import io.relaymem.consensus.config.Membership;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.ReportView;
 import io.relaymem.engine.MemoryEngine;
 import java.util.UUID;

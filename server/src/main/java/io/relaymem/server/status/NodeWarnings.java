@@ -1,7 +1,7 @@
 package io.relaymem.server.status;
 
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.server.config.NodeConfig;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,10 +1,10 @@
 package io.relaymem.server.warmup;
 
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.numbering.ClientNumbering;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.view.LastWriteTable;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.ReportView;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.config.NodeConfig;

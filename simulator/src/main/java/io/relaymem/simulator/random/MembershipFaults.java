@@ -1,12 +1,12 @@
 package io.relaymem.simulator.random;
 
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.MembershipChange;
 import io.relaymem.consensus.request.MembershipRequest;
 import io.relaymem.consensus.request.MembershipRequest.Kind;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.simulator.cluster.AppliedEntry;
 import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.SimulatedCluster;

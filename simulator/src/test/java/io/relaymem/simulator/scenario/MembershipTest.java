@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.Membership;
 import io.relaymem.consensus.log.MembershipChange;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.SnapshotMetadata;
@@ -15,6 +14,7 @@ import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MembershipRequest;
 import io.relaymem.consensus.request.MembershipRequest.Kind;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;

@@ -1,5 +1,6 @@
-package io.relaymem.consensus.config;
+package io.relaymem.consensus.view;
 
+import io.relaymem.consensus.config.ReplicaConfig;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.List;
  * @param highestId the highest id that has ever been a member
  */
 public record Membership(int revision, int voterMask, int learnerMask, int highestId) {
+    public static final int MAX_NODE_ID = ReplicaConfig.MAX_NODE_COUNT;
     public static final int ENCODED_BYTES = Integer.BYTES + 3;
 
     public static Membership createInitial(int nodeCount) {
