@@ -54,6 +54,7 @@ public final class ClassListTraining {
                     /* nodeId= */ 1,
                     List.of(new NodeAddress(
                             1, HOST.getHostAddress(), resp.getLocalPort(), http.getLocalPort(), peer.getLocalPort())),
+                    /* initialNodeCount= */ null,
                     configFile.resolveSibling("data"),
                     configFile.resolveSibling("witness"),
                     NodeSettings.DEFAULT,
