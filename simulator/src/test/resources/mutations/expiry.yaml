@@ -18,7 +18,7 @@
   rule: A search omits expired records
   test: scenario.ExpiryTest#storedExpiredMemoriesAreAbsent(int)
   edits:
-    - in: engine.query.SearchScan
+    - in: engine.query.ExactScorer
       from: "expiryTimeMs = timeMs;"
       to: ""
 

@@ -113,7 +113,8 @@ final class ClusterFormatter {
                     /* snapshotMinBytes= */ hasTrigger ? options.snapshotTriggerBytes() : null,
                     /* snapshotIntervalMs= */ hasTrigger ? 0L : null,
                     /* compactionIntervalMs= */ null,
-                    /* maxConnections= */ null);
+                    /* maxConnections= */ null,
+                    options.vectorType());
         } catch (ConfigException e) {
             throw new ClusterException("invalid option: " + e.getMessage(), e);
         }

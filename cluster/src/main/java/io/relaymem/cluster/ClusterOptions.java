@@ -1,6 +1,7 @@
 package io.relaymem.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cluster.fault.PeerNetwork;
 import io.relaymem.cluster.support.JsonFiles;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hosts one IP address for all nodes, or one for each
  * @param phase the phase that the first start establishes
+ * @param vectorType null for the default, which the previous release can read
  * @param snapshotTriggerBytes the log growth that starts a snapshot at once, or 0 for the node's default policy
  * @param ioThreadCount the event loops of each node, or null if each start chooses them by the CPUs
  * @param tokens whether clients need tokens; always true if a host is not a loopback address
@@ -35,6 +37,7 @@ public record ClusterOptions(
         long maxMemoryBytes,
         long leaseMs,
         int dimension,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String vectorType,
         long snapshotTriggerBytes,
         @Nullable Integer ioThreadCount,
         boolean tokens,
@@ -136,6 +139,7 @@ public record ClusterOptions(
         private long maxMemoryBytes = NodeSettings.DEFAULT.maxMemoryBytes();
         private long leaseMs = NodeSettings.DEFAULT.leaseMs();
         private int dimension = NodeSettings.DEFAULT.dimension();
+        private @Nullable String vectorType;
         private long snapshotTriggerBytes;
         private @Nullable Integer ioThreadCount;
         private boolean tokens;
@@ -178,6 +182,11 @@ public record ClusterOptions(
 
         public Builder dimension(int value) {
             dimension = value;
+            return this;
+        }
+
+        public Builder vectorType(@Nullable String value) {
+            vectorType = value;
             return this;
         }
 
@@ -225,6 +234,7 @@ public record ClusterOptions(
                     maxMemoryBytes,
                     leaseMs,
                     dimension,
+                    vectorType,
                     snapshotTriggerBytes,
                     ioThreadCount,
                     tokens,

@@ -20,6 +20,7 @@ public final class ClusterRestorer {
     public static ClusterOptions.Builder createDefaultOptions(Path path, BackupHeader header) {
         return LocalFleet.createDefaultOptions(path)
                 .dimension(header.dimension())
+                .vectorType(null)
                 .maxMemoryBytes(header.maxMemoryBytes());
     }
 
@@ -39,6 +40,10 @@ public final class ClusterRestorer {
 
     /** Changes nothing if an interrupted restore of {@code backup} has already created all files. */
     public static void restoreCluster(Path path, ClusterOptions options, BackupFile backup) {
+        if (options.vectorType() != null) {
+            throw new ClusterException(
+                    "--restore keeps the backup's vector type; change it afterwards with `cluster set --vector-type`");
+        }
         ClusterDirectory directory = new ClusterDirectory(path);
         directory.runLocked(() -> {
             Path marker = directory.getRestoreMarker();

@@ -289,6 +289,9 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
         NodeStatus status = callAnyNode(admin -> admin.changeSettings(change));
         long maxMemoryBytes = status.getMaxMemoryBytes();
         new SettingsFiles(directory).storeMaxMemory(maxMemoryBytes);
+        if (change.vectorType() != null) {
+            new SettingsFiles(directory).storeVectorType(change.vectorType());
+        }
         Polling.pollUntil(
                 SETTINGS_REPORT_TIMEOUT,
                 () -> getStatuses().stream()

@@ -90,7 +90,9 @@ public final class LocalFleet {
                     .filter(ClusterDirectory::hasAccessibleCluster)
                     .findFirst()
                     .map(ClusterDirectory::readOptions)
-                    .ifPresent(other -> options.dimension(other.dimension()).maxMemoryBytes(other.maxMemoryBytes()));
+                    .ifPresent(other -> options.dimension(other.dimension())
+                            .vectorType(other.vectorType())
+                            .maxMemoryBytes(other.maxMemoryBytes()));
         });
         return options;
     }

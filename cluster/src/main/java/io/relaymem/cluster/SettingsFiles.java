@@ -20,6 +20,15 @@ record SettingsFiles(ClusterDirectory directory) {
         });
     }
 
+    /** A cluster that is added to a fleet takes its type from these options. */
+    void storeVectorType(String vectorType) {
+        directory.runLocked(() -> {
+            ObjectNode content = JsonFiles.readFile(directory.getOptionsFile(), ObjectNode.class);
+            content.withObjectProperty("options").put("vector_type", vectorType);
+            JsonFiles.replaceFile(directory.getOptionsFile(), content);
+        });
+    }
+
     private static void updateNodeFile(Path configFile, long maxMemoryBytes) {
         NodeSettings previous = NodeConfigFile.readConfig(configFile).settings();
         // The tree, unlike the record, still has the file's relative paths.

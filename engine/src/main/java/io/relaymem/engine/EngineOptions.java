@@ -2,11 +2,12 @@ package io.relaymem.engine;
 
 import io.relaymem.api.Limits;
 import io.relaymem.engine.format.Settings;
+import io.relaymem.engine.vector.VectorType;
 import java.security.SecureRandom;
 import java.time.Duration;
 
 /**
- * A node's configuration of its engine. All values but {@code dimension} and the last two are only proposals: those
+ * A node's configuration of its engine. All values but {@code dimension}, {@code hashSeed} and {@code rewriteFraction} are only proposals: those
  * of a cluster's first leader become its settings.
  *
  * @param maxRequestIdCount the number of request ids at which writes get {@code OVERLOADED} until one can be evicted
@@ -20,7 +21,8 @@ public record EngineOptions(
         int maxRequestIdCount,
         int maxExpiriesPerEntry,
         long hashSeed,
-        double rewriteFraction) {
+        double rewriteFraction,
+        VectorType vectorType) {
     private static final long DEFAULT_RETENTION_MS = Duration.ofMinutes(10).toMillis();
 
     /** The retention at 166,000 writes per second. */
@@ -51,22 +53,44 @@ public record EngineOptions(
                 DEFAULT_MAX_REQUEST_ID_COUNT,
                 DEFAULT_MAX_EXPIRIES_PER_ENTRY,
                 PROCESS_HASH_SEED,
-                1);
+                1,
+                VectorType.FLOAT32);
     }
 
     public EngineOptions withRequestIdRetentionMs(long value) {
         return new EngineOptions(
-                dimension, maxMemoryBytes, value, maxRequestIdCount, maxExpiriesPerEntry, hashSeed, rewriteFraction);
+                dimension,
+                maxMemoryBytes,
+                value,
+                maxRequestIdCount,
+                maxExpiriesPerEntry,
+                hashSeed,
+                rewriteFraction,
+                vectorType);
     }
 
     public EngineOptions withMaxRequestIdCount(int value) {
         return new EngineOptions(
-                dimension, maxMemoryBytes, requestIdRetentionMs, value, maxExpiriesPerEntry, hashSeed, rewriteFraction);
+                dimension,
+                maxMemoryBytes,
+                requestIdRetentionMs,
+                value,
+                maxExpiriesPerEntry,
+                hashSeed,
+                rewriteFraction,
+                vectorType);
     }
 
     public EngineOptions withMaxExpiriesPerEntry(int value) {
         return new EngineOptions(
-                dimension, maxMemoryBytes, requestIdRetentionMs, maxRequestIdCount, value, hashSeed, rewriteFraction);
+                dimension,
+                maxMemoryBytes,
+                requestIdRetentionMs,
+                maxRequestIdCount,
+                value,
+                hashSeed,
+                rewriteFraction,
+                vectorType);
     }
 
     /** Gives each node of a cluster another period, so that they rarely write a new base at the same time. */
@@ -79,7 +103,8 @@ public record EngineOptions(
                 maxRequestIdCount,
                 maxExpiriesPerEntry,
                 hashSeed,
-                fraction);
+                fraction,
+                vectorType);
     }
 
     public EngineOptions withHashSeed(long value) {
@@ -90,17 +115,31 @@ public record EngineOptions(
                 maxRequestIdCount,
                 maxExpiriesPerEntry,
                 value,
-                rewriteFraction);
+                rewriteFraction,
+                vectorType);
     }
 
-    public Settings toSettings() {
-        return new Settings(
+    public EngineOptions withVectorType(VectorType value) {
+        return new EngineOptions(
+                dimension,
                 maxMemoryBytes,
                 requestIdRetentionMs,
                 maxRequestIdCount,
                 maxExpiriesPerEntry,
-                Settings.UNLIMITED_RETENTION,
-                0);
+                hashSeed,
+                rewriteFraction,
+                value);
+    }
+
+    public Settings toSettings() {
+        return new Settings(
+                        maxMemoryBytes,
+                        requestIdRetentionMs,
+                        maxRequestIdCount,
+                        maxExpiriesPerEntry,
+                        Settings.UNLIMITED_RETENTION,
+                        0)
+                .withVectorType(vectorType);
     }
 
     private static void requireRange(String name, long value, long min, long max) {

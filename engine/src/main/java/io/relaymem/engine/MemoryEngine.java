@@ -232,7 +232,11 @@ public final class MemoryEngine implements AutoCloseable {
 
     /** Returns this node's configured settings. */
     public byte[] encodeSettings() {
-        return options.toSettings().encode();
+        return encodeSettings(1);
+    }
+
+    public byte[] encodeSettings(int clusterVersion) {
+        return options.toSettings().withClusterVersion(clusterVersion).encode();
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.relaymem.engine;
 
 import io.relaymem.engine.format.Buffers;
+import io.relaymem.engine.query.VectorDecoder;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.Tags;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryView {
     private final ByteView bytes = new ByteView();
+    private final VectorDecoder decoder = new VectorDecoder(1);
     private byte @Nullable [] namespace;
     private long record;
     private double score;
@@ -39,7 +41,7 @@ public final class MemoryView {
         return bytes.setRange(MemoryRecord.getTextAddress(record), MemoryRecord.getTextLength(record));
     }
 
-    /** Returns at least the total length of all fields. */
+    /** Returns at least the total length of all fields but the vector. */
     public int getStoredBytes() {
         return MemoryRecord.getBodyLength(record);
     }
@@ -76,11 +78,20 @@ public final class MemoryView {
 
     /** Returns the vector as little-endian float32 values. */
     public ByteView getVector() {
-        return bytes.setRange(MemoryRecord.getVectorAddress(record), MemoryRecord.getVectorLength(record));
+        return bytes.setRange(findVectorAddress(), getVectorBytes());
+    }
+
+    /** Returns the address of {@link #getVector}'s bytes, for an encoder that reads them directly. */
+    public long findVectorAddress() {
+        return decoder.findFloats(record, 0);
+    }
+
+    public int getVectorBytes() {
+        return MemoryRecord.getDimension(record) * Float.BYTES;
     }
 
     public float[] copyVector() {
-        float[] vector = new float[MemoryRecord.getVectorLength(record) / Float.BYTES];
+        float[] vector = new float[MemoryRecord.getDimension(record)];
         Buffers.wrap(getVector().toByteArray()).asFloatBuffer().get(vector);
         return vector;
     }

@@ -4,6 +4,7 @@ import io.relaymem.api.HashSlots;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.query.RecentScan;
 import io.relaymem.engine.query.Scan;
+import io.relaymem.engine.query.SharedWork;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.NamespaceTable;
@@ -97,6 +98,11 @@ final class PrefixRecall implements RecallSink {
     @Override
     public void onMemory(MemoryView memory) {
         ranking.offerMemory(Objects.requireNonNull(source), memory);
+    }
+
+    @Override
+    public void offerWork(SharedWork work) {
+        sink.offerWork(work);
     }
 
     @Override

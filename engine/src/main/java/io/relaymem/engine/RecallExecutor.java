@@ -16,6 +16,7 @@ import io.relaymem.engine.query.NamespaceListing;
 import io.relaymem.engine.query.RecentScan;
 import io.relaymem.engine.query.Scan;
 import io.relaymem.engine.query.SearchScan;
+import io.relaymem.engine.query.SharedWork;
 import io.relaymem.engine.store.DamagedStateException;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
@@ -263,6 +264,10 @@ final class RecallExecutor {
         LongArrayList removedRecords = null;
         while (removedRecords == null) {
             sink.checkDeadline();
+            SharedWork work = scan.shareWork(pin);
+            if (work != null) {
+                sink.offerWork(work);
+            }
             pin.getShard().lockRead();
             try {
                 if (scan.runPinnedStep(pin)) {

@@ -1,5 +1,6 @@
 package io.relaymem.engine;
 
+import io.relaymem.engine.query.SharedWork;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ public interface RecallSink {
     default void onNamespaces(long index, byte @Nullable [] cursor, List<byte[]> names) {
         throw new UnsupportedOperationException("this sink accepts only memories");
     }
+
+    /** Called between the steps of a long scan. Idle threads may run {@code work}; this call must not wait for them. */
+    default void offerWork(SharedWork work) {}
 
     /** Called between the steps of a long scan, before any result. An exception ends the recall. */
     default void checkDeadline() {}

@@ -8,6 +8,7 @@ import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.MemoryBody;
 import io.relaymem.engine.format.Mutation;
 import io.relaymem.engine.format.Uuid7;
+import io.relaymem.engine.vector.VectorType;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -25,12 +26,25 @@ public final class WriteCodec {
     private WriteCodec() {}
 
     public static byte[] encode(WriteRequest request) {
+        return encode(request, VectorType.FLOAT32);
+    }
+
+    /** The content hash does not depend on {@code vectorType}, so a retry is recognized after a change of that setting. */
+    public static byte[] encode(WriteRequest request, VectorType vectorType) {
         List<Mutation> mutations = new ArrayList<>(request.operations().size());
         for (Operation operation : request.operations()) {
             mutations.add(toMutation(operation));
         }
-        return Command.encode(
-                request.namespace(), computeRequestKey(request), Uuid7.parseTimeMs(request.requestId()), mutations);
+        byte[] requestKey = computeRequestKey(request);
+        long requestTimeMs = Uuid7.parseTimeMs(request.requestId());
+        byte[] command = Command.encode(request.namespace(), requestKey, requestTimeMs, mutations);
+        if (vectorType == VectorType.FLOAT32) {
+            return command;
+        }
+        mutations.replaceAll(mutation -> mutation.convertVector(vectorType));
+        byte[] compactCommand = Command.encode(request.namespace(), requestKey, requestTimeMs, mutations);
+        Command.copyContentHash(command, compactCommand);
+        return compactCommand;
     }
 
     private static Mutation toMutation(Operation operation) {

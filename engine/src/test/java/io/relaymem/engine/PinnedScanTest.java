@@ -20,6 +20,7 @@ import io.relaymem.engine.snapshot.SnapshotPlanner;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Pin;
+import io.relaymem.engine.vector.VectorType;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -48,6 +49,7 @@ final class PinnedScanTest {
     private final Partitions partitions = new Partitions(state, new SnapshotPlanner(state, 1));
     private final EntryDispatcher dispatcher = new EntryDispatcher(partitions);
     private long nowMs;
+    private boolean mixesVectorTypes;
 
     @ParameterizedTest
     @CsvSource({"list, false", "search, false", "count, false", "list, true", "search, true", "count, true"})
@@ -74,6 +76,12 @@ final class PinnedScanTest {
                 interruptedCount++;
             }
         }
+    }
+
+    @Test
+    void searchOfMixedVectorTypesReturnsStateAtItsFirstStep() {
+        mixesVectorTypes = true;
+        scanReturnsStateAtItsFirstStep("search", false);
     }
 
     /** Another search starts and ends within each, so that either can be the one that updates the index. */
@@ -209,9 +217,10 @@ final class PinnedScanTest {
             long index = state.getAppliedIndex() + 1;
             WriteRequest write = generator.nextWrite(reference.copyNamespaces());
             nowMs += random.nextInt(8);
-            reference.applyWrite(1, index, nowMs, write);
+            VectorType type = mixesVectorTypes ? VectorType.fromOrdinal(random.nextInt(3)) : VectorType.FLOAT32;
+            reference.applyWrite(1, index, nowMs, RoundedVectors.roundWrite(type, write));
             dispatcher.beginEntry(index);
-            dispatcher.submitWrite(1, nowMs, new UnsafeBuffer(WriteCodec.encode(write)), null);
+            dispatcher.submitWrite(1, nowMs, new UnsafeBuffer(WriteCodec.encode(write, type)), null);
             applyPendingTasks();
             boolean freesExpired = random.nextInt(8) == 0;
             state.getStores().forEach(store -> {

@@ -145,6 +145,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                 NodeAddress.collectGenerations(config.nodes()),
                 config.toStorageConfig(),
                 EngineOptions.of(settings.dimension(), settings.maxMemoryBytes())
+                        .withVectorType(NodeSettings.parseVectorType(settings.vectorType()))
                         .withStaggeredRewrites(config.nodeId(), config.nodes().size()));
     }
 }

@@ -90,7 +90,8 @@ final class FleetConfigureCommand implements Runnable {
                 /* snapshotMinBytes= */ null,
                 /* snapshotIntervalMs= */ null,
                 /* compactionIntervalMs= */ null,
-                /* maxConnections= */ null);
+                /* maxConnections= */ null,
+                data.getVectorType());
         List<HostsFile.Host> hosts = HostsFile.readHosts(hostsFile);
         FleetMap map = new FleetConfigurator(nodeCount, basePort, dataDirectory, settings, !withoutTls)
                 .writeFiles(

@@ -68,7 +68,8 @@ final class FleetSetCommand implements Runnable {
             rows.addObject()
                     .put("name", name)
                     .put("max_memory_bytes", status.getMaxMemoryBytes())
-                    .put("fingerprint_retention_ms", status.getFingerprintRetentionMs());
+                    .put("fingerprint_retention_ms", status.getFingerprintRetentionMs())
+                    .put("vector_type", status.getVectorType());
             text.add(name + ": " + TextReports.formatSettings(status));
         });
         output.printReport(json, text.toString());

@@ -119,7 +119,7 @@ public final class ClusterCreationOptions {
                 .filter(setting -> setting.differsFrom(storedOptions))
                 .forEach(setting -> output.printWarning(
                         setting.optionName() + " was ignored: an existing cluster keeps its own options"
-                                + (setting.optionName().equals("--max-memory")
+                                + (List.of("--max-memory", "--vector-type").contains(setting.optionName())
                                         ? "; change this one with `relaymem cluster set` or `relaymem fleet set`"
                                         : "")));
     }
@@ -137,6 +137,11 @@ public final class ClusterCreationOptions {
                         data.getMaxMemoryBytes(),
                         ClusterOptions.Builder::maxMemoryBytes,
                         ClusterOptions::maxMemoryBytes),
+                new Setting<>(
+                        "--vector-type",
+                        data.getVectorType(),
+                        ClusterOptions.Builder::vectorType,
+                        options -> Objects.requireNonNullElse(options.vectorType(), "float32")),
                 new Setting<>("--lease-ms", leaseMs, ClusterOptions.Builder::leaseMs, ClusterOptions::leaseMs),
                 new Setting<>(
                         "--dimension",

@@ -15,6 +15,16 @@ public final class DataOptions {
     @Option(names = "--dimension", paramLabel = "COUNT", description = "The length of every vector (default: 64).")
     private @Nullable Integer dimension;
 
+    @Option(
+            names = "--vector-type",
+            paramLabel = "TYPE",
+            description = "How vectors are stored: float32, float16 or int8 (default: float32).")
+    private @Nullable String vectorType;
+
+    public @Nullable String getVectorType() {
+        return vectorType;
+    }
+
     public @Nullable Long getMaxMemoryBytes() {
         return maxMemoryBytes;
     }

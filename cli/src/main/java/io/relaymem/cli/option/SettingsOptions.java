@@ -26,6 +26,12 @@ public final class SettingsOptions {
                     "How long a request id other than a UUIDv7 is recognized, such as 30d, or unlimited. A later retry applies again.")
     private @Nullable Long fingerprintRetentionMs;
 
+    @Option(
+            names = "--vector-type",
+            paramLabel = "TYPE",
+            description = "How later writes store their vectors: float32, float16 or int8.")
+    private @Nullable String vectorType;
+
     /** Parses {@code unlimited}, or a number of minutes, hours or days, into milliseconds. */
     static final class RetentionConverter implements ITypeConverter<Long> {
         private static final Pattern DURATION = Pattern.compile("([1-9]\\d{0,8})([mhd])");
@@ -50,6 +56,6 @@ public final class SettingsOptions {
     }
 
     public SettingsChange createChange() {
-        return new SettingsChange(maxMemoryBytes, fingerprintRetentionMs);
+        return new SettingsChange(maxMemoryBytes, fingerprintRetentionMs, vectorType);
     }
 }

@@ -34,7 +34,8 @@ public final class TextReports {
     public static String formatSettings(NodeStatus status) {
         long retentionMs = status.getFingerprintRetentionMs();
         return "max-memory " + status.getMaxMemoryBytes() + " bytes, fingerprint-retention "
-                + (retentionMs == SettingsChange.UNLIMITED_RETENTION ? "unlimited" : retentionMs + " ms");
+                + (retentionMs == SettingsChange.UNLIMITED_RETENTION ? "unlimited" : retentionMs + " ms")
+                + (status.getVectorType().equals("float32") ? "" : ", vector-type " + status.getVectorType());
     }
 
     public static String formatCluster(ClusterStatus status) {

@@ -118,6 +118,10 @@ public record NodeStatus(
         return json.at("/settings/fingerprint_retention_ms").asLong();
     }
 
+    public String getVectorType() {
+        return json.at("/settings/vector_type").asText("float32");
+    }
+
     public long getFileMaxMemoryBytes() {
         return json.at("/settings/file_max_memory_bytes").asLong();
     }

@@ -75,6 +75,11 @@ public record Command(
         return command;
     }
 
+    /** Gives {@code target} the {@link #contentHash} of {@code source}. Both are encoded commands. */
+    public static void copyContentHash(byte[] source, byte[] target) {
+        System.arraycopy(source, CONTENT_HASH, target, CONTENT_HASH, Long.BYTES);
+    }
+
     /** Returns the command, whose bodies are views of {@code input}, or null if it is malformed or truncated. */
     public static @Nullable Command decode(UnsafeBuffer input, int dimension) {
         return decode(input, readSlot(input), dimension);

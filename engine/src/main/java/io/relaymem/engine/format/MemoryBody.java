@@ -1,5 +1,7 @@
 package io.relaymem.engine.format;
 
+import io.relaymem.engine.vector.CompactVector;
+import io.relaymem.engine.vector.VectorType;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -14,14 +16,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tags the distinct tags in bytewise order, each after its 16-bit length
  * @param metadata empty if there is none
- * @param vector little-endian float32 values; empty if there is none
+ * @param vectorFormat the dimension, or 0 without a vector. From cluster version 2, its high bits are the {@link VectorType}.
+ * @param vector little-endian float32 values, or a {@link CompactVector}; empty if there is none
  */
-public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte[] metadata, byte[] vector) {
+public record MemoryBody(
+        byte[] id, int tagCount, byte[] tags, byte[] text, byte[] metadata, int vectorFormat, byte[] vector) {
     // Offsets in the header. The last word holds the text's length in 24 bits, then the tag count.
     public static final int ID_LENGTH = 0;
     public static final int TAGS_LENGTH = 2;
     public static final int METADATA_LENGTH = 4;
-    public static final int DIMENSION = 6;
+    public static final int VECTOR_FORMAT = 6;
     public static final int TEXT_LENGTH = 8;
     public static final int TAG_COUNT = 11;
     public static final int HEADER_BYTES = 12;
@@ -30,6 +34,7 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
     /** The logical size of a memory's version and three timestamps. */
     static final int FIXED_LOGICAL_BYTES = 4 * Long.BYTES;
 
+    private static final int TYPE_SHIFT = 14;
     private static final byte[] EMPTY = {};
 
     /** Converts request fields to their stored form. A null field is stored as empty. */
@@ -49,7 +54,43 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
                 encodeTags(distinctTags),
                 text == null ? EMPTY : text,
                 metadata == null ? EMPTY : metadata,
+                vector == null ? 0 : vector.length,
                 vector == null ? EMPTY : encodeVector(vector));
+    }
+
+    /** Returns this body with its float32 vector, which it must have, converted to the compact {@code type}. */
+    public MemoryBody convertVector(VectorType type) {
+        float[] components = new float[vectorFormat];
+        Buffers.wrap(vector).asFloatBuffer().get(components);
+        return new MemoryBody(
+                id,
+                tagCount,
+                tags,
+                text,
+                metadata,
+                type.ordinal() << TYPE_SHIFT | vectorFormat,
+                CompactVector.encodeVector(type, components));
+    }
+
+    public static boolean isCompact(int vectorFormat) {
+        return vectorFormat >>> TYPE_SHIFT != 0;
+    }
+
+    public static VectorType getVectorType(int vectorFormat) {
+        return VectorType.fromOrdinal(vectorFormat >>> TYPE_SHIFT);
+    }
+
+    public static int getDimension(int vectorFormat) {
+        return vectorFormat & ((1 << TYPE_SHIFT) - 1);
+    }
+
+    /** Accepts a malformed {@code vectorFormat}. */
+    public static int getVectorBytes(int vectorFormat) {
+        if (!isCompact(vectorFormat)) {
+            return vectorFormat * Float.BYTES;
+        }
+        boolean isInt8 = vectorFormat >>> TYPE_SHIFT == VectorType.INT8.ordinal();
+        return CompactVector.getByteCount(isInt8 ? VectorType.INT8 : VectorType.FLOAT16, getDimension(vectorFormat));
     }
 
     public static MemoryBody decode(UnsafeBuffer body) {
@@ -61,7 +102,8 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
                 Buffers.readArray(input, input.getChar(TAGS_LENGTH)),
                 Buffers.readArray(input, input.getInt(TEXT_LENGTH) & TEXT_LENGTH_MASK),
                 Buffers.readArray(input, input.getChar(METADATA_LENGTH)),
-                Buffers.readArray(input, input.getChar(DIMENSION) * Float.BYTES));
+                input.getChar(VECTOR_FORMAT),
+                Buffers.readArray(input, getVectorBytes(input.getChar(VECTOR_FORMAT))));
     }
 
     public UnsafeBuffer encode() {
@@ -70,7 +112,7 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
         body.putChar(ID_LENGTH, (char) id.length);
         body.putChar(TAGS_LENGTH, (char) tags.length);
         body.putChar(METADATA_LENGTH, (char) metadata.length);
-        body.putChar(DIMENSION, (char) (vector.length / Float.BYTES));
+        body.putChar(VECTOR_FORMAT, (char) vectorFormat);
         body.putInt(TEXT_LENGTH, text.length | (tagCount << 24));
         int offset = HEADER_BYTES;
         for (byte[] field : new byte[][] {id, tags, text, metadata, vector}) {
@@ -86,7 +128,8 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
 
     public static byte[] decodeMetadata(UnsafeBuffer body) {
         int length = body.getChar(METADATA_LENGTH);
-        return Buffers.copyRange(body, decodeLength(body) - body.getChar(DIMENSION) * Float.BYTES - length, length);
+        return Buffers.copyRange(
+                body, decodeLength(body) - getVectorBytes(body.getChar(VECTOR_FORMAT)) - length, length);
     }
 
     /** Returns the length of the body that starts with {@code header}. */
@@ -96,11 +139,11 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
                 + header.getChar(TAGS_LENGTH)
                 + (header.getInt(TEXT_LENGTH) & TEXT_LENGTH_MASK)
                 + header.getChar(METADATA_LENGTH)
-                + header.getChar(DIMENSION) * Float.BYTES;
+                + getVectorBytes(header.getChar(VECTOR_FORMAT));
     }
 
     public static boolean hasVector(UnsafeBuffer body) {
-        return body.getChar(DIMENSION) != 0;
+        return body.getChar(VECTOR_FORMAT) != 0;
     }
 
     /** Returns what the memory counts towards {@code max-memory}. */
@@ -117,7 +160,7 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
         return ((fieldMask & Mutation.TAGS) == 0 ? 0 : body.getChar(TAGS_LENGTH) - getTagCount(body) * Short.BYTES)
                 + ((fieldMask & Mutation.TEXT) == 0 ? 0 : body.getInt(TEXT_LENGTH) & TEXT_LENGTH_MASK)
                 + ((fieldMask & Mutation.METADATA) == 0 ? 0 : body.getChar(METADATA_LENGTH))
-                + ((fieldMask & Mutation.VECTOR) == 0 ? 0 : body.getChar(DIMENSION) * Float.BYTES);
+                + ((fieldMask & Mutation.VECTOR) == 0 ? 0 : getVectorBytes(body.getChar(VECTOR_FORMAT)));
     }
 
     /** Returns whether all lengths are consistent, which makes it safe to read an off-heap copy without checks. */
@@ -127,9 +170,10 @@ public record MemoryBody(byte[] id, int tagCount, byte[] tags, byte[] text, byte
         }
         int position = HEADER_BYTES + body.getChar(ID_LENGTH);
         int tagsEnd = position + body.getChar(TAGS_LENGTH);
-        int storedDimension = body.getChar(DIMENSION);
+        int vectorFormat = body.getChar(VECTOR_FORMAT);
         if (position == HEADER_BYTES
-                || (storedDimension != 0 && storedDimension != dimension)
+                || (vectorFormat != 0 && getDimension(vectorFormat) != dimension)
+                || vectorFormat >>> TYPE_SHIFT > VectorType.INT8.ordinal()
                 || decodeLength(body) != body.capacity()) {
             return false;
         }

@@ -5,6 +5,7 @@ import io.relaymem.api.Operation;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.filter.Filter;
 import io.relaymem.api.parse.JsonRequestParser;
+import io.relaymem.engine.vector.VectorType;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -114,9 +115,28 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
     /** Returns this update with {@code metadata} as the replacement, in place of its patch. */
     public Mutation withPatchedMetadata(byte[] metadata) {
         MemoryBody given = MemoryBody.decode(body);
-        MemoryBody patched =
-                new MemoryBody(given.id(), given.tagCount(), given.tags(), given.text(), metadata, given.vector());
+        MemoryBody patched = new MemoryBody(
+                given.id(),
+                given.tagCount(),
+                given.tags(),
+                given.text(),
+                metadata,
+                given.vectorFormat(),
+                given.vector());
         return new Mutation(kind, fieldMask & ~METADATA_PATCH, ttlMs, ifVersion, times, patched.encode());
+    }
+
+    /** Returns this mutation with its float32 vector, if it has one, converted to the compact {@code type}. */
+    public Mutation convertVector(VectorType type) {
+        return isForgetAll() || !MemoryBody.hasVector(body)
+                ? this
+                : new Mutation(
+                        kind,
+                        fieldMask,
+                        ttlMs,
+                        ifVersion,
+                        times,
+                        MemoryBody.decode(body).convertVector(type).encode());
     }
 
     /** Returns {@code storedBody} with the fields of this update replaced. */
@@ -124,13 +144,15 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
         MemoryBody stored = MemoryBody.decode(storedBody);
         MemoryBody given = MemoryBody.decode(body);
         MemoryBody tagSource = (fieldMask & TAGS) == 0 ? stored : given;
+        MemoryBody vectorSource = (fieldMask & VECTOR) == 0 ? stored : given;
         return new MemoryBody(
                         stored.id(),
                         tagSource.tagCount(),
                         tagSource.tags(),
                         (fieldMask & TEXT) == 0 ? stored.text() : given.text(),
                         (fieldMask & METADATA) == 0 ? stored.metadata() : given.metadata(),
-                        (fieldMask & VECTOR) == 0 ? stored.vector() : given.vector())
+                        vectorSource.vectorFormat(),
+                        vectorSource.vector())
                 .encode();
     }
 

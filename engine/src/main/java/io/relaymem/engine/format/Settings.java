@@ -1,5 +1,6 @@
 package io.relaymem.engine.format;
 
+import io.relaymem.engine.vector.VectorType;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprintRetentionMs how long the fingerprint of an evicted request id is kept, or {@link #UNLIMITED_RETENTION}
  * @param revision the number of changes since the cluster was created
  * @param clusterVersion selects the formats and the rules of applying; it never decreases
+ * @param vectorType how new writes store their vectors, from cluster version 2; null only in a change that keeps it
  */
 public record Settings(
         long maxMemoryBytes,
@@ -19,7 +21,8 @@ public record Settings(
         int maxExpiriesPerEntry,
         long fingerprintRetentionMs,
         long revision,
-        int clusterVersion) {
+        int clusterVersion,
+        @Nullable VectorType vectorType) {
     public static final long UNLIMITED_RETENTION = Long.MAX_VALUE;
 
     private static final int VERSION_1_BYTES = 1 + 2 * Long.BYTES + 2 * Integer.BYTES;
@@ -29,7 +32,7 @@ public record Settings(
     private static final byte VERSION_1 = 1;
     private static final byte VERSION_2 = 2;
 
-    /** Adds the cluster version, and is written only if that is above 1. */
+    /** Adds the cluster version and the vector type, and is written only if that version is above 1. */
     private static final byte FORMAT_VERSION = 3;
 
     /** Creates settings of cluster version 1. */
@@ -47,7 +50,8 @@ public record Settings(
                 maxExpiriesPerEntry,
                 fingerprintRetentionMs,
                 revision,
-                1);
+                1,
+                VectorType.FLOAT32);
     }
 
     public static Settings decode(ByteBuffer input) {
@@ -63,11 +67,21 @@ public record Settings(
                 input.getInt(),
                 version == VERSION_1 ? UNLIMITED_RETENTION : input.getLong(),
                 version == VERSION_1 ? 0 : input.getLong(),
-                version == FORMAT_VERSION ? input.get() : 1);
+                version == FORMAT_VERSION ? input.get() : 1,
+                version == FORMAT_VERSION ? decodeVectorType(input.get()) : VectorType.FLOAT32);
+    }
+
+    private static @Nullable VectorType decodeVectorType(byte ordinal) {
+        return ordinal == UNCHANGED ? null : VectorType.fromOrdinal(ordinal);
+    }
+
+    /** Returns the type in which a write may store its vectors now. */
+    public VectorType getWriteVectorType() {
+        return clusterVersion == 1 || vectorType == null ? VectorType.FLOAT32 : vectorType;
     }
 
     public byte[] encode() {
-        ByteBuffer output = Buffers.allocate(VERSION_2_BYTES + (clusterVersion == 1 ? 0 : 1))
+        ByteBuffer output = Buffers.allocate(VERSION_2_BYTES + (clusterVersion == 1 ? 0 : 2))
                 .put(clusterVersion == 1 ? VERSION_2 : FORMAT_VERSION)
                 .putLong(maxMemoryBytes)
                 .putLong(requestIdRetentionMs)
@@ -75,7 +89,10 @@ public record Settings(
                 .putInt(maxExpiriesPerEntry)
                 .putLong(fingerprintRetentionMs)
                 .putLong(revision);
-        return (clusterVersion == 1 ? output : output.put((byte) clusterVersion)).array();
+        if (clusterVersion > 1) {
+            output.put((byte) clusterVersion).put((byte) (vectorType == null ? UNCHANGED : vectorType.ordinal()));
+        }
+        return output.array();
     }
 
     public Settings withClusterVersion(int value) {
@@ -86,14 +103,36 @@ public record Settings(
                 maxExpiriesPerEntry,
                 fingerprintRetentionMs,
                 revision,
+                value,
+                vectorType);
+    }
+
+    public Settings withVectorType(@Nullable VectorType value) {
+        return new Settings(
+                maxMemoryBytes,
+                requestIdRetentionMs,
+                maxRequestIdCount,
+                maxExpiriesPerEntry,
+                fingerprintRetentionMs,
+                revision,
+                clusterVersion,
                 value);
     }
 
     /** Returns the payload of an entry that creates the next revision. A null argument keeps the value in force. */
     public byte[] encodeChange(@Nullable Long newMaxMemoryBytes, @Nullable Long newFingerprintRetentionMs) {
+        return encodeChange(newMaxMemoryBytes, newFingerprintRetentionMs, null);
+    }
+
+    /** {@code newVectorType} has no effect at cluster version 1. */
+    public byte[] encodeChange(
+            @Nullable Long newMaxMemoryBytes,
+            @Nullable Long newFingerprintRetentionMs,
+            @Nullable VectorType newVectorType) {
         return createRevision(
                         Objects.requireNonNullElse(newMaxMemoryBytes, UNCHANGED),
                         Objects.requireNonNullElse(newFingerprintRetentionMs, UNCHANGED))
+                .withVectorType(newVectorType)
                 .encode();
     }
 
@@ -114,10 +153,12 @@ public record Settings(
             return this;
         }
         return createRevision(
-                proposed.maxMemoryBytes == UNCHANGED ? maxMemoryBytes : proposed.maxMemoryBytes,
-                proposed.fingerprintRetentionMs == UNCHANGED
-                        ? fingerprintRetentionMs
-                        : proposed.fingerprintRetentionMs);
+                        proposed.maxMemoryBytes == UNCHANGED ? maxMemoryBytes : proposed.maxMemoryBytes,
+                        proposed.fingerprintRetentionMs == UNCHANGED
+                                ? fingerprintRetentionMs
+                                : proposed.fingerprintRetentionMs)
+                .withVectorType(
+                        proposed.clusterVersion == 1 || proposed.vectorType == null ? vectorType : proposed.vectorType);
     }
 
     /** Settings that format version 1 can express keep its hash, which the digests in its snapshots include. */
@@ -138,6 +179,7 @@ public record Settings(
                 maxExpiriesPerEntry,
                 newFingerprintRetentionMs,
                 revision + 1,
-                clusterVersion);
+                clusterVersion,
+                vectorType);
     }
 }

@@ -138,6 +138,14 @@ public final class KeywordScan implements Scan {
         if (view != null) {
             view.close();
         }
+        if (vectorScan != null) {
+            vectorScan.releaseResources();
+        }
+    }
+
+    @Override
+    public @Nullable SharedWork shareWork(Pin pin) {
+        return vectorScan == null ? null : vectorScan.shareWork(pin);
     }
 
     private static int getFusionDepth(RecallRequest.Search request) {

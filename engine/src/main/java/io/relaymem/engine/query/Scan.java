@@ -31,6 +31,11 @@ public interface Scan {
      */
     default void testDeferredRecords() {}
 
+    /** Returns the steps that other threads may run too, or null if too few remain. The caller holds no lock. */
+    default @Nullable SharedWork shareWork(Pin pin) {
+        return null;
+    }
+
     /** Considers the records that the writer removed during the scan. A step may have seen some of them already. */
     void mergeRemovedRecords(LongArrayList records);
 

@@ -22,6 +22,7 @@ import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.NativeChecksum;
 import io.relaymem.engine.offheap.Prefetcher;
+import io.relaymem.engine.vector.VectorType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -199,11 +200,25 @@ public final class MemoryRecord {
 
     /** Returns the vector's length in bytes. */
     public static int getVectorLength(long record) {
-        return getUnsignedShort(record + BODY + MemoryBody.DIMENSION) * Float.BYTES;
+        return MemoryBody.getVectorBytes(getVectorFormat(record));
     }
 
     public static boolean hasVector(long record) {
-        return getVectorLength(record) != 0;
+        return getVectorFormat(record) != 0;
+    }
+
+    /** Returns whether the record has a float16 or int8 vector. */
+    public static boolean hasCompactVector(long record) {
+        return MemoryBody.isCompact(getVectorFormat(record));
+    }
+
+    public static VectorType getVectorType(long record) {
+        return MemoryBody.getVectorType(getVectorFormat(record));
+    }
+
+    /** Returns 0 if the record has no vector. */
+    public static int getDimension(long record) {
+        return MemoryBody.getDimension(getVectorFormat(record));
     }
 
     /** Returns a view of the body, which is valid until the record is moved or freed. */
@@ -274,6 +289,11 @@ public final class MemoryRecord {
         for (int i = 0; i < records.size(); i++) {
             prefetcher.loadEightLines(elements[i]);
         }
+    }
+
+    /** Loads the lengths of the records' fields. */
+    public static void prefetchHeaders(LongArrayList records, Prefetcher prefetcher) {
+        prefetcher.loadRanges(records.elements(), records.size(), ID);
     }
 
     /** Loads the records' headers, and then their histories. */
@@ -406,6 +426,10 @@ public final class MemoryRecord {
 
     private static long getExpiryEnd(long record) {
         return getBodyEnd(record) + (hasExpiry(record) ? Long.BYTES : 0);
+    }
+
+    private static int getVectorFormat(long record) {
+        return getUnsignedShort(record + BODY + MemoryBody.VECTOR_FORMAT);
     }
 
     private static long getBodyEnd(long record) {

@@ -4,7 +4,9 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import static io.relaymem.engine.offheap.NativeMemory.copyBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
+import static io.relaymem.engine.offheap.NativeMemory.getUnsignedByte;
 import static io.relaymem.engine.offheap.NativeMemory.getUnsignedShort;
+import static io.relaymem.engine.offheap.NativeMemory.putByte;
 import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static io.relaymem.engine.offheap.NativeMemory.putLong;
 import static io.relaymem.engine.offheap.NativeMemory.putShort;
@@ -20,7 +22,7 @@ import io.relaymem.engine.vector.VectorQuantizer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * Operations on a namespace's quantized vectors. Each 16 slots have one element in each of two arrays: the {@link
+ * Operations on the quantized copies of a namespace's float32 vectors. Each 16 slots have one element in each of two arrays: the {@link
  * VectorBlock}, which every search reads, and the details, which are 16 tag signatures and 16 entries of {@link FineCodes}.
  *
  * <p>A removal leaves its slot vacant for the next insertion or, if 16 are vacant already, moves the last vector there.
@@ -32,9 +34,10 @@ public final class VectorIndex {
     private static final int SLOT_COUNT = DETAILS + PagedArray.HEADER_BYTES;
     private static final int VACANCY_COUNT = SLOT_COUNT + Integer.BYTES;
     private static final int ENABLED = VACANCY_COUNT + Short.BYTES;
+    private static final int HAS_COMPACT_VECTORS = ENABLED + 1;
 
     /** The address of the stack of vacant slots, which the axis follows; null if there is no vector. */
-    private static final int VACANCIES = ENABLED + Short.BYTES;
+    private static final int VACANCIES = HAS_COMPACT_VECTORS + 1;
 
     static final int HEADER_BYTES = VACANCIES + Long.BYTES;
 
@@ -66,7 +69,12 @@ public final class VectorIndex {
 
     /** Returns whether the index holds the namespace's vectors. Once enabled, it stays enabled. */
     public static boolean isEnabled(long namespace) {
-        return getUnsignedShort(Namespace.getVectorIndex(namespace) + ENABLED) != 0;
+        return getUnsignedByte(Namespace.getVectorIndex(namespace) + ENABLED) != 0;
+    }
+
+    /** Returns whether the namespace has ever had a float16 or int8 vector. Those get no slot. */
+    public static boolean mayHaveCompactVectors(long namespace) {
+        return getUnsignedByte(Namespace.getVectorIndex(namespace) + HAS_COMPACT_VECTORS) != 0;
     }
 
     /** Returns the number of slots, including the vacant ones. It is 0 if the index holds no vector. */
@@ -144,11 +152,14 @@ public final class VectorIndex {
 
     /** Indexes a record that the namespace's version index and totals already include. */
     void addRecord(long namespace, long record, int signature) {
+        if (MemoryRecord.hasCompactVector(record)) {
+            putByte(Namespace.getVectorIndex(namespace) + HAS_COMPACT_VECTORS, 1);
+        }
         if (isEnabled(namespace)) {
             insertVector(namespace, record, signature);
         } else if (Namespace.getMemoryCount(namespace) >= MIN_MEMORY_COUNT
                 && Namespace.getLogicalBytes(namespace) >= MIN_VECTOR_EQUIVALENTS * dimension * Float.BYTES) {
-            putShort(Namespace.getVectorIndex(namespace) + ENABLED, 1);
+            putByte(Namespace.getVectorIndex(namespace) + ENABLED, 1);
             LongArrayList records = new LongArrayList(MIN_MEMORY_COUNT);
             VersionIndex.collectAll(namespace, records);
             createAxis(namespace, records);
@@ -180,12 +191,16 @@ public final class VectorIndex {
         }
     }
 
+    private static boolean hasFloatVector(long record) {
+        return MemoryRecord.hasVector(record) && !MemoryRecord.hasCompactVector(record);
+    }
+
     private static boolean containsRecord(long namespace, long record) {
-        return isEnabled(namespace) && MemoryRecord.hasVector(record);
+        return isEnabled(namespace) && hasFloatVector(record);
     }
 
     private void insertVector(long namespace, long record, int signature) {
-        if (!MemoryRecord.hasVector(record)) {
+        if (!hasFloatVector(record)) {
             return;
         }
         long vector = MemoryRecord.getVectorAddress(record);
@@ -203,7 +218,7 @@ public final class VectorIndex {
 
     private void createAxis(long namespace, LongArrayList records) {
         LongArrayList vectors = LongArrayList.toList(
-                records.longStream().filter(MemoryRecord::hasVector).map(MemoryRecord::getVectorAddress));
+                records.longStream().filter(VectorIndex::hasFloatVector).map(MemoryRecord::getVectorAddress));
         if (!vectors.isEmpty()) {
             long vacancies = allocator.allocate(VACANCIES_BYTES + dimension * Float.BYTES);
             putLong(Namespace.getVectorIndex(namespace) + VACANCIES, vacancies);

@@ -3,6 +3,11 @@ package io.relaymem.engine.vector;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.vector.SimdKernels.SCORE_LANE_COUNT;
 
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+
 /** The query of a search, and its exact score against a stored vector. One thread reuses an instance. */
 public final class QueryVector {
     /** Scores are integers in units of 1e-7, so that vectors with the same direction tie. */
@@ -15,6 +20,11 @@ public final class QueryVector {
     private final double[] products = new double[MAX_BATCH_SIZE];
     private final double[] squaredNorms = new double[MAX_BATCH_SIZE];
     private final QueryWeights weights;
+    private final Map<VectorType, CompactWeights> compactWeights = new EnumMap<>(VectorType.class);
+
+    /** The types whose weights are those of the current vector. */
+    private final Set<VectorType> currentTypes = EnumSet.noneOf(VectorType.class);
+
     private float[] original = {};
 
     public QueryVector(int dimension) {
@@ -29,6 +39,7 @@ public final class QueryVector {
     /** Normalizes {@code vector}.  */
     public void setVector(float[] vector) {
         original = vector;
+        currentTypes.clear();
         double inverseNorm = 1 / Math.sqrt(Axis.computeSquaredNorm(vector));
         double[] normalized = components;
         int length = Math.min(vector.length, normalized.length);
@@ -41,6 +52,15 @@ public final class QueryVector {
     public QueryWeights computeWeights(long axisAddress) {
         weights.setVector(original, axisAddress);
         return weights;
+    }
+
+    /** Returns the reused weights for vectors of the compact {@code type}. */
+    public CompactWeights getCompactWeights(VectorType type) {
+        CompactWeights found = compactWeights.computeIfAbsent(type, _ -> new CompactWeights(type, components.length));
+        if (currentTypes.add(type)) {
+            found.setVector(components);
+        }
+        return found;
     }
 
     /**

@@ -13,11 +13,15 @@ import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.MemoryView;
 import io.relaymem.engine.RecallSink;
 import io.relaymem.engine.WriteCodec;
+import io.relaymem.engine.query.SharedWork;
+import io.relaymem.engine.vector.VectorType;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +35,13 @@ import org.jspecify.annotations.Nullable;
 final class SearchBenchmark implements RecallSink {
     private static final long PHASE_NANOS = Long.getLong("phaseMillis", 1_500) * 1_000_000;
     private static final long WARM_UP_NANOS = 3_000_000_000L;
+    private static final VectorType VECTOR_TYPE = VectorType.parseLabel(System.getProperty("vectorType", "float32"));
     private static final int TAG_COUNT = 20;
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     private final SplittableRandom random = new SplittableRandom(1);
+    private final Semaphore idleHelpers = new Semaphore(Integer.getInteger("helpers", 0));
+    private final ForkJoinPool helpers = new ForkJoinPool(Math.max(1, idleHelpers.availablePermits()));
     private final MemoryEngine engine;
     private final int namespaceCount;
     private final Supplier<float[]> vectors;
@@ -74,6 +81,16 @@ final class SearchBenchmark implements RecallSink {
     @Override
     public void onCount(long index, long count) {}
 
+    @Override
+    public void offerWork(SharedWork work) {
+        while (idleHelpers.tryAcquire()) {
+            helpers.execute(() -> {
+                work.runSteps(() -> false);
+                idleHelpers.release();
+            });
+        }
+    }
+
     private static void printTimes(String name, long[] nanos) {
         long[] sorted = LongStream.of(nanos).sorted().toArray();
         System.out.printf(
@@ -97,7 +114,8 @@ final class SearchBenchmark implements RecallSink {
                     Operation.NO_TTL,
                     Operation.ANY_VERSION);
             byte[] command = WriteCodec.encode(
-                    new WriteRequest(toBytes("n" + i % namespaceCount), toBytes("r" + index), List.of(remember)));
+                    new WriteRequest(toBytes("n" + i % namespaceCount), toBytes("r" + index), List.of(remember)),
+                    VECTOR_TYPE);
             long startNanos = System.nanoTime();
             engine.applyWrite(1, index, 0, ByteBuffer.wrap(command), 0, command.length);
             nanos[i] = System.nanoTime() - startNanos;

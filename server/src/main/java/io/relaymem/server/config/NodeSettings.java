@@ -1,9 +1,11 @@
 package io.relaymem.server.config;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.relaymem.api.Limits;
 import io.relaymem.consensus.config.SnapshotLimits;
+import io.relaymem.engine.vector.VectorType;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param ioThreads the number of event loops, or null for the choice of {@link LoopSizing}
  * @param snapshotMinBytes the log growth that starts a snapshot at the node's turn in each {@code snapshotIntervalMs}
  * @param compactionIntervalMs the period in which the node erases forgotten data from its files; 0 for never
+ * @param vectorType the {@link VectorType} of a new cluster, or null for float32. Release 1da26b19 refuses the key.
  */
 public record NodeSettings(
         int dimension,
@@ -23,7 +26,8 @@ public record NodeSettings(
         long snapshotMinBytes,
         long snapshotIntervalMs,
         long compactionIntervalMs,
-        int maxConnections) {
+        int maxConnections,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String vectorType) {
     public static final NodeSettings DEFAULT = new NodeSettings(
             Limits.DEFAULT_DIMENSION,
             200L << 20,
@@ -32,7 +36,8 @@ public record NodeSettings(
             SnapshotLimits.DEFAULT.minBytes(),
             SnapshotLimits.DEFAULT.intervalMs(),
             SnapshotLimits.DEFAULT.compactionIntervalMs(),
-            20_000);
+            20_000,
+            /* vectorType= */ null);
 
     /** From this many loops on, clients delay the replica by more than its loop adds in capacity (journal/threads.md). */
     private static final int MIN_THREADS_FOR_DEDICATED_REPLICA = 3;
@@ -53,6 +58,16 @@ public record NodeSettings(
         ConfigChecks.requireRange("snapshot_interval_ms", snapshotIntervalMs, 0, 86_400_000);
         ConfigChecks.requireRange("compaction_interval_ms", compactionIntervalMs, 0, TimeUnit.DAYS.toMillis(365));
         ConfigChecks.requireRange("max_connections", maxConnections, 1, 1_000_000);
+        parseVectorType(vectorType);
+    }
+
+    /** Returns float32 for null, and throws {@link ConfigException} for an unknown {@code label}. */
+    public static VectorType parseVectorType(@Nullable String label) {
+        try {
+            return label == null ? VectorType.FLOAT32 : VectorType.parseLabel(label);
+        } catch (IllegalArgumentException e) {
+            throw new ConfigException(String.valueOf(e.getMessage()));
+        }
     }
 
     /** Returns the number of event loops. The first one also runs the replica. */
@@ -99,7 +114,8 @@ public record NodeSettings(
             @JsonProperty("snapshot_min_bytes") @Nullable Long snapshotMinBytes,
             @JsonProperty("snapshot_interval_ms") @Nullable Long snapshotIntervalMs,
             @JsonProperty("compaction_interval_ms") @Nullable Long compactionIntervalMs,
-            @JsonProperty("max_connections") @Nullable Integer maxConnections) {
+            @JsonProperty("max_connections") @Nullable Integer maxConnections,
+            @JsonProperty("vector_type") @Nullable String vectorType) {
         long memoryBytes = Objects.requireNonNullElse(maxMemoryBytes, DEFAULT.maxMemoryBytes);
         return new NodeSettings(
                 Objects.requireNonNullElse(dimension, DEFAULT.dimension),
@@ -109,6 +125,7 @@ public record NodeSettings(
                 Objects.requireNonNullElse(snapshotMinBytes, computeDefaultSnapshotMinBytes(memoryBytes)),
                 Objects.requireNonNullElse(snapshotIntervalMs, DEFAULT.snapshotIntervalMs),
                 Objects.requireNonNullElse(compactionIntervalMs, DEFAULT.compactionIntervalMs),
-                Objects.requireNonNullElse(maxConnections, DEFAULT.maxConnections));
+                Objects.requireNonNullElse(maxConnections, DEFAULT.maxConnections),
+                vectorType);
     }
 }

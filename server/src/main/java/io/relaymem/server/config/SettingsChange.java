@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 /** An operator's change of a cluster's settings. A null component keeps its value. A bad value is a {@link ConfigException}. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record SettingsChange(
-        @Nullable Long maxMemoryBytes, @Nullable Long fingerprintRetentionMs) {
+        @Nullable Long maxMemoryBytes,
+        @Nullable Long fingerprintRetentionMs,
+        @Nullable String vectorType) {
     /** The value of {@code fingerprint_retention_ms}, in requests and in status, that keeps fingerprints for ever. */
     public static final long UNLIMITED_RETENTION = 0;
 
@@ -17,9 +19,10 @@ public record SettingsChange(
     private static final long MAX_RETENTION_MS = Duration.ofDays(36_500).toMillis();
 
     public SettingsChange {
-        if (maxMemoryBytes == null && fingerprintRetentionMs == null) {
-            throw new ConfigException("max_memory_bytes or fingerprint_retention_ms is required");
+        if (maxMemoryBytes == null && fingerprintRetentionMs == null && vectorType == null) {
+            throw new ConfigException("max_memory_bytes, fingerprint_retention_ms or vector_type is required");
         }
+        NodeSettings.parseVectorType(vectorType);
         if (maxMemoryBytes != null) {
             NodeSettings.checkMaxMemory(maxMemoryBytes);
         }
@@ -29,24 +32,32 @@ public record SettingsChange(
         }
     }
 
+    public SettingsChange(@Nullable Long maxMemoryBytes, @Nullable Long fingerprintRetentionMs) {
+        this(maxMemoryBytes, fingerprintRetentionMs, null);
+    }
+
     /** Returns the values in force. */
     public static SettingsChange of(Settings settings) {
         long retentionMs = settings.fingerprintRetentionMs();
         return new SettingsChange(
                 settings.maxMemoryBytes(),
-                retentionMs == Settings.UNLIMITED_RETENTION ? UNLIMITED_RETENTION : retentionMs);
+                retentionMs == Settings.UNLIMITED_RETENTION ? UNLIMITED_RETENTION : retentionMs,
+                settings.getWriteVectorType().toString());
     }
 
     /** Returns the payload of an entry that has an effect only if {@code current} is still in force. */
     public byte[] encodeEntry(Settings current) {
         boolean isUnlimited = Objects.equals(fingerprintRetentionMs, UNLIMITED_RETENTION);
         return current.encodeChange(
-                maxMemoryBytes, isUnlimited ? Long.valueOf(Settings.UNLIMITED_RETENTION) : fingerprintRetentionMs);
+                maxMemoryBytes,
+                isUnlimited ? Long.valueOf(Settings.UNLIMITED_RETENTION) : fingerprintRetentionMs,
+                vectorType == null ? null : NodeSettings.parseVectorType(vectorType));
     }
 
     public boolean matchesSettings(Settings settings) {
         SettingsChange inForce = of(settings);
         return (maxMemoryBytes == null || maxMemoryBytes.equals(inForce.maxMemoryBytes))
-                && (fingerprintRetentionMs == null || fingerprintRetentionMs.equals(inForce.fingerprintRetentionMs));
+                && (fingerprintRetentionMs == null || fingerprintRetentionMs.equals(inForce.fingerprintRetentionMs))
+                && (vectorType == null || vectorType.equals(inForce.vectorType));
     }
 }

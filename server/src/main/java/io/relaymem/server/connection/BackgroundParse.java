@@ -4,6 +4,7 @@ import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.WriteCodec;
+import io.relaymem.engine.vector.VectorType;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.request.Refusals;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,7 @@ final class BackgroundParse {
 
     final int wireBytes;
     final long receivedNanos;
+    private final VectorType vectorType;
 
     /** Holds the request's bytes until it has run or is cancelled. */
     private volatile @Nullable Supplier<Request> parser;
@@ -25,7 +27,8 @@ final class BackgroundParse {
     private byte @Nullable [] command;
     private RequestException error = Refusals.OVERLOADED;
 
-    BackgroundParse(Supplier<Request> parser, int wireBytes, long receivedNanos) {
+    BackgroundParse(Supplier<Request> parser, int wireBytes, long receivedNanos, VectorType vectorType) {
+        this.vectorType = vectorType;
         this.parser = parser;
         this.wireBytes = wireBytes;
         this.receivedNanos = receivedNanos;
@@ -39,7 +42,7 @@ final class BackgroundParse {
         }
         try {
             request = currentParser.get();
-            command = request instanceof WriteRequest write ? WriteCodec.encode(write) : null;
+            command = request instanceof WriteRequest write ? WriteCodec.encode(write, vectorType) : null;
         } catch (RequestException e) {
             error = e;
         }

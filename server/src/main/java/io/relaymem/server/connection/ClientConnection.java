@@ -167,7 +167,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
      */
     protected final void parseInBackground(
             ReplyFormat format, int wireBytes, Supplier<Request> parser, Consumer<Request> submitter) {
-        BackgroundParse parse = new BackgroundParse(parser, wireBytes, processor.scheduler.getNowNanos());
+        BackgroundParse parse = new BackgroundParse(
+                parser, wireBytes, processor.scheduler.getNowNanos(), processor.scheduler.getVectorType());
         backgroundParse = parse;
         setInputPaused(true);
         CompletableFuture.runAsync(parse::runParser, processor.parseExecutor).whenComplete((_, failure) -> {

@@ -11,8 +11,11 @@ public final class RecallWorkers {
 
     static final int THREAD_COUNT = MAX_THREADS_PER_NAMESPACE + 2;
 
+    /** The helpers of a long scan leave one CPU to the event loops. */
+    private static final int MAX_BUSY_THREAD_COUNT = Runtime.getRuntime().availableProcessors() - 1;
+
     final WorkerPool pool;
-    final WorkerQueue queue = new WorkerQueue(THREAD_COUNT, MAX_THREADS_PER_NAMESPACE);
+    final WorkerQueue queue = new WorkerQueue(THREAD_COUNT, MAX_THREADS_PER_NAMESPACE, MAX_BUSY_THREAD_COUNT);
 
     public RecallWorkers(Consumer<Throwable> onFatalError) {
         pool = new WorkerPool("recall-worker", THREAD_COUNT, onFatalError);

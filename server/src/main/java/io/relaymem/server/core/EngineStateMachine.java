@@ -9,9 +9,7 @@ import io.relaymem.engine.ApplyResult;
 import io.relaymem.engine.MemoryDigestSampler;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.WriteStatus;
-import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
-import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.storage.MetadataCodec;
 import java.nio.ByteBuffer;
@@ -141,9 +139,7 @@ public final class EngineStateMachine implements StateMachine {
 
     @Override
     public byte[] encodeSettings(int clusterVersion) {
-        return Settings.decode(Buffers.wrap(engine.encodeSettings()))
-                .withClusterVersion(clusterVersion)
-                .encode();
+        return engine.encodeSettings(clusterVersion);
     }
 
     @Override

@@ -28,6 +28,8 @@ final class MaintenanceCommands {
     private static final Map<String, CommandParameters.Type> SETTINGS_PARAMETERS = Map.of(
             "max_memory_bytes",
             CommandParameters.Type.INTEGER,
+            "vector_type",
+            CommandParameters.Type.STRING,
             "fingerprint_retention_ms",
             CommandParameters.Type.INTEGER);
     private static final Map<String, CommandParameters.Type> TRANSFER_PARAMETERS =
@@ -59,6 +61,10 @@ final class MaintenanceCommands {
 
     void changeSettings(HttpExchange exchange, byte[] body) {
         SettingsChange change = parseChange(CommandParameters.parseBody(body, SETTINGS_PARAMETERS));
+        if (change.vectorType() != null) {
+            RequestErrors.requireClusterVersion(
+                    replica.getEngine().getSettings().clusterVersion(), 2, "vector_type");
+        }
         LOGGER.info("An operator sent {}", change);
         runCommand(exchange, callback -> replica.changeSettings(change, callback));
     }
@@ -107,7 +113,9 @@ final class MaintenanceCommands {
     private static SettingsChange parseChange(CommandParameters parameters) {
         try {
             return new SettingsChange(
-                    parameters.findLong("max_memory_bytes"), parameters.findLong("fingerprint_retention_ms"));
+                    parameters.findLong("max_memory_bytes"),
+                    parameters.findLong("fingerprint_retention_ms"),
+                    parameters.isPresent("vector_type") ? parameters.requireString("vector_type") : null);
         } catch (ConfigException e) {
             throw RequestErrors.createInvalid(String.valueOf(e.getMessage()));
         }

@@ -4,6 +4,7 @@ import io.relaymem.consensus.request.NamespaceHashes;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.MemoryView;
 import io.relaymem.engine.RecallSink;
+import io.relaymem.engine.query.SharedWork;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
 import java.util.List;
@@ -111,6 +112,14 @@ final class BoundedRecall implements RecallSink {
     @Override
     public void onNamespaces(long index, byte @Nullable [] cursor, List<byte[]> names) {
         encoder.onNamespaces(index, cursor, names);
+    }
+
+    @Override
+    public void offerWork(SharedWork work) {
+        RequestPorts ports = recall.session.scheduler.ports;
+        if (reservation != null) {
+            ports.workerQueue().startHelpers(work, ports.workers());
+        }
     }
 
     @Override

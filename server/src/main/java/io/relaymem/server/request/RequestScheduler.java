@@ -12,6 +12,7 @@ import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.WriteCodec;
 import io.relaymem.engine.WriteStatus;
+import io.relaymem.engine.vector.VectorType;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyQueue;
 import java.util.ArrayDeque;
@@ -78,6 +79,11 @@ public final class RequestScheduler {
         return replica.isLoaded() ? admission.findRefusal(session, kind, namespace, nowNanos) : Refusals.LOADING;
     }
 
+    /** Returns the type in which writes store their vectors. */
+    public VectorType getVectorType() {
+        return replica.getEngine().getSettings().getWriteVectorType();
+    }
+
     /** Throws if the log entry of {@code request} needs a higher cluster version than this node has applied. */
     public void requireClusterVersion(Request request) {
         String feature = request instanceof WriteRequest write ? write.findVersion2Feature() : null;
@@ -94,7 +100,7 @@ public final class RequestScheduler {
     public void acceptRequest(RequestContext context, Request request, byte @Nullable [] command) {
         PendingRequest pending = switch (request) {
             case WriteRequest write ->
-                new PendingWrite(context, write, command == null ? WriteCodec.encode(write) : command);
+                new PendingWrite(context, write, command == null ? WriteCodec.encode(write, getVectorType()) : command);
             case RecallRequest recall -> new PendingRecall(context, recall, /* gate= */ null);
         };
         admitRequest(pending);

@@ -1,15 +1,17 @@
 package io.relaymem.server.request;
 
 import io.relaymem.api.parse.RequestKind;
+import io.relaymem.engine.query.SharedWork;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The recalls of all loops that wait for a worker. The namespace that occupies the fewest workers goes first, and equal
- * ones take turns. One namespace never occupies all workers, so another does not wait for its scans. Thread-safe.
+ * ones take turns. One namespace never occupies all workers, so another does not wait for its scans. Idle workers help a long scan, and leave it when a recall needs them. Thread-safe.
  */
 public final class WorkerQueue {
     /** Each finished recall lowers the expected time of the next by at most this fraction. */
@@ -33,7 +35,19 @@ public final class WorkerQueue {
     private final int maxWorkersPerNamespace;
     private int freeWorkerCount;
 
+    /** Helpers may use only the free workers beyond this number. */
+    private final int reservedWorkerCount;
+
+    private int helperCount;
+
+    /** Creates a queue whose workers never help a scan. */
     public WorkerQueue(int workerCount, int maxWorkersPerNamespace) {
+        this(workerCount, maxWorkersPerNamespace, 0);
+    }
+
+    /** Workers help a scan only while at most {@code maxBusyWorkerCount} are then busy. */
+    public WorkerQueue(int workerCount, int maxWorkersPerNamespace, int maxBusyWorkerCount) {
+        reservedWorkerCount = Math.max(0, workerCount - maxBusyWorkerCount);
         freeWorkerCount = workerCount;
         this.maxWorkersPerNamespace = maxWorkersPerNamespace;
     }
@@ -82,6 +96,44 @@ public final class WorkerQueue {
         namespace.runningCount--;
         if (!namespace.isIdle()) {
             namespaces.putLast(recall.namespaceHash, namespace);
+        }
+    }
+
+    /** Runs {@code work} on each worker that may help. A helper still counts as free, since it leaves within one step. */
+    void startHelpers(SharedWork work, Executor workers) {
+        for (int count = addHelpers(); count > 0; count--) {
+            Helper helper = new Helper();
+            workers.execute(() -> {
+                work.runSteps(helper::leaveIfNeeded);
+                helper.leave();
+            });
+        }
+    }
+
+    private synchronized int addHelpers() {
+        int addedCount = Math.max(0, freeWorkerCount - reservedWorkerCount - helperCount);
+        helperCount += addedCount;
+        return addedCount;
+    }
+
+    /** One worker's part in {@link #helperCount}. */
+    private final class Helper {
+        private boolean hasLeft;
+
+        boolean leaveIfNeeded() {
+            synchronized (WorkerQueue.this) {
+                if (helperCount > freeWorkerCount - reservedWorkerCount) {
+                    leave();
+                }
+                return hasLeft;
+            }
+        }
+
+        void leave() {
+            synchronized (WorkerQueue.this) {
+                helperCount -= hasLeft ? 0 : 1;
+                hasLeft = true;
+            }
         }
     }
 

@@ -56,7 +56,10 @@ final class RespMemoryEncoder {
         long text = MemoryRecord.getTextAddress(record);
         int textLength = MemoryRecord.getTextLength(record);
         int metadataLength = MemoryRecord.getMetadataLength(record);
-        int maxBytes = memory.getStoredBytes() + tagCount * MAX_TAG_FRAMING_BYTES + MAX_FRAMING_BYTES;
+        int maxBytes = memory.getStoredBytes()
+                + (withVector ? memory.getVectorBytes() : 0)
+                + tagCount * MAX_TAG_FRAMING_BYTES
+                + MAX_FRAMING_BYTES;
         long nullLine = resp3 ? RESP3_NULL : RESP2_NULL;
 
         int index = buffer.reserveRange(maxBytes);
@@ -85,9 +88,8 @@ final class RespMemoryEncoder {
     }
 
     private static int putFullFields(byte[] array, int start, MemoryView memory, boolean withVector, long nullLine) {
-        long record = memory.getRecord();
         int index = withVector && memory.hasVector()
-                ? putBulk(array, start, MemoryRecord.getVectorAddress(record), MemoryRecord.getVectorLength(record))
+                ? putBulk(array, start, memory.findVectorAddress(), memory.getVectorBytes())
                 : putText(array, start, nullLine);
         index = putNumber(array, index, ':', memory.getCreatedAtMs());
         index = putNumber(array, index, ':', memory.getUpdatedAtMs());

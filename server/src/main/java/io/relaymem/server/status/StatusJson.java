@@ -84,6 +84,7 @@ public final class StatusJson {
                 .put(
                         "fingerprint_retention_ms",
                         SettingsChange.of(report.settings()).fingerprintRetentionMs())
+                .put("vector_type", report.settings().getWriteVectorType().toString())
                 .put("file_max_memory_bytes", report.fileMaxMemoryBytes());
         NodeWarnings.listWarnings(report).forEach(status.putArray("warnings")::add);
         return status.toString();

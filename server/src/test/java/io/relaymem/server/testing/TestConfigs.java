@@ -46,7 +46,7 @@ public final class TestConfigs {
                 .toList();
         // Two loops, so that connections alternate between the replica's loop and another one.
         NodeSettings settings =
-                NodeSettings.createWithDefaults(DIMENSION, null, 3_000L, 2, null, null, null, maxConnections);
+                NodeSettings.createWithDefaults(DIMENSION, null, 3_000L, 2, null, null, null, maxConnections, null);
         return nodes.stream()
                 .map(node -> new NodeConfig(
                         NodeConfig.VERSION,

@@ -1,0 +1,162 @@
+package io.relaymem.engine.query;
+
+import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.offheap.Prefetcher;
+import io.relaymem.engine.store.Expiry;
+import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.Tags;
+import io.relaymem.engine.vector.QueryVector;
+import io.relaymem.engine.vector.UpperBounds;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tests a search's candidates against its conditions, scores them exactly, and keeps the best. One thread reuses an instance. */
+final class ExactScorer {
+    private static final int BATCH_SIZE = QueryVector.MAX_BATCH_SIZE;
+
+    private final TopRecords topRecords = new TopRecords();
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final VectorDecoder decoder = new VectorDecoder(BATCH_SIZE);
+    private final LongArrayList records = new LongArrayList();
+    private final LongArrayList matches = new LongArrayList();
+    private final LongArrayList deferredRecords = new LongArrayList();
+    private final long[] vectorAddresses = new long[BATCH_SIZE];
+    private final int[] scores = new int[BATCH_SIZE];
+    private QueryVector query = new QueryVector(0);
+    private List<byte[]> tags = List.of();
+    private @Nullable RecordFilter filter;
+    private double minScore;
+    private long maxVersion;
+    private long expiryTimeMs = Expiry.NOTHING_EXPIRED;
+    private boolean isSorted;
+
+    /** Whether the writer may have moved or removed records, so that one can be seen twice. */
+    private boolean mayRepeat;
+
+    void begin(RecallRequest.Search request) {
+        if (query.getDimension() != request.vector().length) {
+            query = new QueryVector(request.vector().length);
+        }
+        query.setVector(request.vector());
+        topRecords.reset(request.k());
+        tags = request.tags();
+        filter = RecordFilter.compile(request.filter());
+        minScore = request.minScore();
+        mayRepeat = false;
+        isSorted = false;
+        deferredRecords.clear();
+    }
+
+    /** Selects the state that the search reads. */
+    void setState(long index, long timeMs) {
+        maxVersion = index;
+        expiryTimeMs = timeMs;
+    }
+
+    void allowRepeats() {
+        mayRepeat = true;
+    }
+
+    QueryVector getQuery() {
+        return query;
+    }
+
+    /** Returns the lowest scaled score with which a record can still enter the result. */
+    int getMinResultScore() {
+        return topRecords.getMinScore();
+    }
+
+    /** Returns a value such that no record whose bound is below it can be in the result or reach {@code minScaledScore}. */
+    float getCutoff(int minScaledScore) {
+        double cutoff =
+                Math.max(minScore, Math.max(minScaledScore, topRecords.getMinScore()) / QueryVector.SCORE_SCALE);
+        return Math.nextDown(cutoff > UpperBounds.MIN_THRESHOLD ? (float) cutoff : UpperBounds.MIN_THRESHOLD);
+    }
+
+    boolean hasSlowFilter() {
+        return filter != null && filter.isSlow();
+    }
+
+    /** See {@link RecordFilter#limitStepSize}. */
+    int limitStepSize(int unfilteredLimit) {
+        return RecordFilter.limitStepSize(filter, unfilteredLimit);
+    }
+
+    /** Returns the records for {@link #scoreDeferredRecords}, to which the caller may add. */
+    LongArrayList getDeferredRecords() {
+        return deferredRecords;
+    }
+
+    /** Runs under the pin, without the lock. */
+    void scoreDeferredRecords() {
+        scoreRecords(deferredRecords);
+        deferredRecords.clear();
+    }
+
+    LongArrayList getResults() {
+        if (!isSorted) {
+            topRecords.sortInto(records);
+            isSorted = true;
+        }
+        return records;
+    }
+
+    double getScore(int rank) {
+        return topRecords.getSortedScore(rank) / QueryVector.SCORE_SCALE;
+    }
+
+    /** Runs under the lock, or for records that the pin retains. */
+    void considerRecords(LongArrayList found) {
+        if (!hasSlowFilter()) {
+            scoreRecords(found);
+            return;
+        }
+        prefetcher.loadRanges(found.elements(), found.size(), Prefetcher.LINE_BYTES / 2);
+        for (int i = 0; i < found.size(); i++) {
+            // The pin retains no newer record.
+            if (MemoryRecord.getVersion(found.getLong(i)) <= maxVersion) {
+                deferredRecords.add(found.getLong(i));
+            }
+        }
+    }
+
+    private void scoreRecords(LongArrayList found) {
+        for (int first = 0; first < found.size(); first += BATCH_SIZE) {
+            records.clear();
+            records.addElements(0, found.elements(), first, Math.min(found.size() - first, BATCH_SIZE));
+            selectMatches();
+            MemoryRecord.prefetchLongVectors(matches, query.getDimension(), prefetcher);
+            for (int i = 0; i < matches.size(); i++) {
+                vectorAddresses[i] = decoder.findFloats(matches.getLong(i), i);
+            }
+            query.computeScores(vectorAddresses, matches.size(), scores);
+            for (int i = 0; i < matches.size(); i++) {
+                offerRecord(matches.getLong(i), scores[i]);
+            }
+        }
+    }
+
+    private void selectMatches() {
+        MemoryRecord.prefetchRecords(records, prefetcher);
+        matches.clear();
+        for (int i = 0; i < records.size(); i++) {
+            long record = records.getLong(i);
+            if (MemoryRecord.getVersion(record) <= maxVersion
+                    && !Expiry.isRecordExpired(record, expiryTimeMs)
+                    && MemoryRecord.hasVector(record)
+                    && Tags.containsAll(record, tags)
+                    && (filter == null || filter.matchesRecord(record))) {
+                matches.add(record);
+            }
+        }
+    }
+
+    private void offerRecord(long record, int score) {
+        if (score >= topRecords.getMinScore()
+                && score / QueryVector.SCORE_SCALE >= minScore
+                && !(mayRepeat && topRecords.containsRecord(record))) {
+            topRecords.offerRecord(record, score);
+        }
+    }
+}
