@@ -89,10 +89,8 @@ public record Settings(
                 .putInt(maxExpiriesPerEntry)
                 .putLong(fingerprintRetentionMs)
                 .putLong(revision);
-        if (clusterVersion > 1) {
-            output.put((byte) clusterVersion).put((byte) (vectorType == null ? UNCHANGED : vectorType.ordinal()));
-        }
-        return output.array();
+        byte typeOrdinal = (byte) (vectorType == null ? UNCHANGED : vectorType.ordinal());
+        return (clusterVersion == 1 ? output : output.put((byte) clusterVersion).put(typeOrdinal)).array();
     }
 
     public Settings withClusterVersion(int value) {
