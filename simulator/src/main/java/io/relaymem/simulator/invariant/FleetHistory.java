@@ -117,6 +117,10 @@ public final class FleetHistory {
         return Objects.requireNonNull(getTables(cluster).floorEntry(index)).getValue();
     }
 
+    SlotTable getInitialTable(String cluster) {
+        return Objects.requireNonNull(getTables(cluster).higherEntry(0L)).getValue();
+    }
+
     NamespaceHistory getNamespace(byte[] name) {
         return Objects.requireNonNull(namespaces.get(Memory.toText(name)));
     }

@@ -62,6 +62,9 @@ final class FreshFleetRecalls extends Invariant {
     private void checkAnswer(Object recall, RecallRequest request, RecallAttempt.Served served) {
         long index = served.index();
         long requiredIndex = Objects.requireNonNull(requiredIndexByRecall.remove(recall));
+        if (isRedirectedByConfiguration(request, index)) {
+            return;
+        }
         if (index < requiredIndex) {
             throw createViolation("%s in %s returned index %d, expected at least %d"
                     .formatted(recall, cluster, index, requiredIndex));
@@ -70,6 +73,13 @@ final class FreshFleetRecalls extends Invariant {
         if (!served.equals(expected)) {
             throw createViolation("%s in %s returned %s, expected %s".formatted(recall, cluster, served, expected));
         }
+    }
+
+    /** Until a node has a slot table, its server admits only the recalls of the configured slots. */
+    private boolean isRedirectedByConfiguration(RecallRequest request, long index) {
+        return !(request instanceof RecallRequest.ListNamespaces)
+                && !history.getTable(cluster, index).isInitialized()
+                && !history.getInitialTable(cluster).isOwned(history.getNamespace(request.namespace()).slot);
     }
 
     private RecallAttempt.Served computeAnswer(RecallRequest request, long index, SlotTable table) {

@@ -228,8 +228,10 @@ public final class RandomMoves {
         SimulatedCluster cluster = member.getCluster();
         fleet.runUntil(
                 node + " has applied the history",
-                () -> node.getEngine().getAppliedIndex()
-                        == cluster.getClientIndex(cluster.getHistory().size()));
+                () -> fleet.isSettled()
+                        && history.getTable(member.name()).incoming().isEmpty()
+                        && node.getEngine().getAppliedIndex()
+                                == cluster.getClientIndex(cluster.getHistory().size()));
         long memoryCount = node.getEngine().getStatistics().memoryCount();
         if (memoryCount != history.countMemories(member.name())) {
             throw new InvariantViolation(
