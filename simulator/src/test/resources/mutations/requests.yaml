@@ -62,6 +62,22 @@
       from: "Math.max(0, totalNanos - MAX_STEP_NANOS)"
       to: "totalNanos"
 
+- name: refill_cancels_credit
+  rule: A client that stays within its first burst cancels no credit
+  test: request.DeadlineTest#clientThatRefillsADeepWindowGetsNoError
+  edits:
+    - in: server.request.PipelineCredit
+      from: "isStream = followsStall;"
+      to: "isStream = true;"
+
+- name: burst_after_stall_is_a_window
+  rule: The requests that accumulate during a stall of the node are a stream
+  test: request.DeadlineTest#streamThatAStallTurnsIntoABurstIsRefusedInTime
+  edits:
+    - in: server.request.PipelineCredit
+      from: "isStream = followsStall;"
+      to: "isStream = false;"
+
 - name: short_pipeline_earns_credit
   rule: Only a long pipeline earns credit
   test: request.DeadlineTest#shortPipelineOfSlowStepsIsRefusedInTime
@@ -80,7 +96,7 @@
 
 - name: backpressure_cancels_credit
   rule: A request that waited in the socket cancels no credit
-  test: request.DeadlineTest#pipelineBeyondTheConnectionLimitGetsNoError
+  test: request.DeadlineTest#pipelineThatOutgrowsItsFirstBurstGetsNoError
   edits:
     - in: server.request.PipelineCredit
       from: "nowNanos - backpressureEndNanos >= 0"

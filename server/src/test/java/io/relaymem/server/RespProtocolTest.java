@@ -210,6 +210,22 @@ class RespProtocolTest extends SingleNodeTestBase {
         });
     }
 
+    /** The commands exceed the socket buffers, and their replies the limit on unread ones. */
+    @Test
+    void answersAPipelineThatIsSentBeforeAnyReplyIsRead() throws Exception {
+        int commandCount = 1_100;
+        String padding = "t".repeat(60_000);
+        for (int number = 0; number < commandCount; number++) {
+            client.sendBytes(SocketClient.encodeCommand("ECHO", number + padding));
+        }
+        client.shutDownOutput();
+
+        for (int number = 0; number < commandCount; number++) {
+            assertThat(client.readValue()).isEqualTo(number + padding);
+        }
+        assertThat(client.isAtEndOfStream()).isTrue();
+    }
+
     @Test
     void halfClosedConnectionDoesNotCountItsSentRepliesAsBuffered() throws Exception {
         String text = "t".repeat(Limits.MAX_TEXT_BYTES);

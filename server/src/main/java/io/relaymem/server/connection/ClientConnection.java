@@ -25,6 +25,7 @@ import io.relaymem.server.request.BufferOwners;
 import io.relaymem.server.request.ClientSession;
 import io.relaymem.server.security.ClientIdentity;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -44,6 +45,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
     protected static final int MAX_LOOP_PARSE_BYTES = 128 << 10;
 
     static final int INITIAL_READ_BYTES = 8 << 10;
+    static final long NO_REQUEST = Long.MIN_VALUE;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
     private static final long LINGER_MS = 1_000;
@@ -51,6 +53,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
     /** Clients without a token must not use up the buffers that all clients share. */
     private static final int MAX_ANONYMOUS_REPLY_BYTES = 4 << 10;
 
+    private static final int READ_AHEAD_PROGRESS_BYTES = 1 << 20;
     private static final int REQUESTS_PER_CLOCK_CHECK = 32;
     private static final int MAX_IMMEDIATE_REPLIES_PER_FLUSH = 16;
 
@@ -61,6 +64,9 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
     /** The source of the request that is now being admitted, unless the loop parsed it. */
     @Nullable
     BackgroundParse finishedParse;
+
+    /** The time of the last data request or probe. */
+    long lastRequestNanos = NO_REQUEST;
 
     private final SocketChannel channel;
     private final PacedOutput output;
@@ -74,6 +80,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
     private int writeSpinCount;
 
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
+
+    /** The input after {@link #input}. It is null unless the input is paused. */
+    private @Nullable ReadAheadQueue readAhead;
+
     private State state = State.OPEN;
     private boolean awaitsReplies;
     private boolean flushScheduled;
@@ -244,9 +254,15 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
             return;
         }
         processor.scheduler.refreshTime();
-        input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(ByteBufAllocator.DEFAULT, input, (ByteBuf) message);
-        decodeInput();
-        updateBufferedBytes();
+        if (readAhead != null || (inputPaused && mayReadAhead())) {
+            readAhead = Objects.requireNonNullElseGet(readAhead, ReadAheadQueue::new);
+            readAhead.addBuffer((ByteBuf) message);
+            updateBufferedBytes();
+            setInputPaused(true);
+        } else {
+            appendAndDecode((ByteBuf) message);
+            updateBufferedBytes();
+        }
     }
 
     @Override
@@ -367,7 +383,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
             inputPaused = false;
             awaitsReplies = false;
             decodeInput();
+            decodeReadAhead();
             setInputPaused(inputPaused);
+        } else if (inputPaused && state == State.OPEN) {
+            setInputPaused(true);
         }
         if (inputEnded && !inputPaused && state == State.OPEN) {
             if (hasIncompleteRequest()) {
@@ -382,6 +401,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ignored -> shutDownOutput());
         }
         updateBufferedBytes();
+    }
+
+    final SocketChannel getChannel() {
+        return channel;
     }
 
     final boolean isOpenOnItsLoop() {
@@ -399,8 +422,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
     /** Netty deregisters a channel in a later task, so events can still arrive on this loop. They only record their effect. */
     private void moveTo(RequestProcessor target) {
         updateBufferedBytes();
-        setInputPaused(true);
         isMoving = true;
+        setInputPaused(true);
         flushScheduled = true;
         // At this limit, Netty continues a write in a task, which could run on this loop after the channel has left it.
         writeSpinCount = channel.config().getWriteSpinCount();
@@ -440,7 +463,11 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
         if (inputPaused || !hasIncompleteRequest()) {
             stalls.recordInputProgress(nowNanos);
         }
-        stalls.recordOutput(output.getSentBytes(), output.getQueuedBytes() != 0 || state == State.LINGERING, nowNanos);
+        // A client that is still sending its pipeline makes progress too.
+        stalls.recordOutput(
+                output.getSentBytes() + getReadAheadBytes() / READ_AHEAD_PROGRESS_BYTES,
+                output.getQueuedBytes() != 0 || state == State.LINGERING,
+                nowNanos);
         if (stalls.isOutputStalled(nowNanos) && !Sockets.hasSentDataWithin(channel, StallDetector.TIMEOUT_SECONDS)) {
             closeNow();
         } else if (state == State.OPEN && stalls.isInputStalled(nowNanos)) {
@@ -449,6 +476,33 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
         } else if (bufferedBytes > 0) {
             scheduleFlush();
         }
+    }
+
+    private void appendAndDecode(ByteBuf bytes) {
+        input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(ByteBufAllocator.DEFAULT, input, bytes);
+        decodeInput();
+    }
+
+    private void decodeReadAhead() {
+        while (readAhead != null && !inputPaused && state == State.OPEN) {
+            ByteBuf bytes = readAhead.removeBuffer();
+            if (readAhead.isEmpty()) {
+                readAhead = null;
+            }
+            appendAndDecode(bytes);
+        }
+    }
+
+    private boolean mayReadAhead() {
+        return requests.isWaitingForClient()
+                && isOpenOnItsLoop()
+                && !move.isDraining()
+                && !identity.isAnonymous()
+                && processor.budget.allowsReadAhead();
+    }
+
+    private long getReadAheadBytes() {
+        return readAhead == null ? 0 : readAhead.getCapacityBytes();
     }
 
     private void decodeInput() {
@@ -488,6 +542,10 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
 
     private void discardInput() {
         releaseInput();
+        if (readAhead != null) {
+            readAhead.releaseBuffers();
+            readAhead = null;
+        }
         discardPartialRequest();
         if (backgroundParse != null) {
             backgroundParse.cancel();
@@ -526,7 +584,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
         inputPaused = paused;
         // After the end of the input, the epoll transport fails an attempt to read.
         if (!inputEnded) {
-            channel.config().setAutoRead(!paused);
+            channel.config().setAutoRead(!paused || mayReadAhead());
         }
     }
 
@@ -535,6 +593,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
         long byteCount = isClosed()
                 ? 0
                 : input.capacity()
+                        + getReadAheadBytes()
                         + getPartialRequestBytes()
                         + (backgroundParse == null ? 0 : backgroundParse.wireBytes)
                         + requests.getUnsentBytes();

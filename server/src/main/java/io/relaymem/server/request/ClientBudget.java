@@ -68,6 +68,11 @@ public final class ClientBudget {
         bufferedBytes.addAndGet(byteCount);
     }
 
+    /** Returns whether a connection may buffer commands that cannot run yet. They must not displace a large reply, or evict anyone. */
+    public boolean allowsReadAhead() {
+        return bufferedBytes.get() < budgetBytes / 8 * 3;
+    }
+
     public long getExcessBufferedBytes() {
         return bufferedBytes.get() - budgetBytes;
     }

@@ -82,6 +82,11 @@ public final class ClientSession {
         return isFull;
     }
 
+    /** Returns whether no further request is executed until the client reads replies. */
+    public boolean isWaitingForClient() {
+        return !suspendedRecalls.isEmpty() || getUnsentBytes() >= MAX_REPLY_BYTES;
+    }
+
     /** Moves the session to the loop of {@code target}. It must have no open request. */
     public void setScheduler(RequestScheduler target) {
         Preconditions.checkState(inFlightCount == 0, "inFlightCount is %s, expected 0", inFlightCount);

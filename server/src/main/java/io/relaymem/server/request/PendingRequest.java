@@ -52,7 +52,7 @@ abstract sealed class PendingRequest implements ClientSubmission permits Pending
         receivedNanos = context.receivedNanos();
         heapBytes = 384 + contentBytes;
         if (ordered) {
-            session.credit.addOrderedRequest(receivedNanos);
+            session.credit.addOrderedRequest(receivedNanos, session.scheduler.timeout.followsStall());
         }
         initialCreditNanos = session.credit.getTotalNanos();
         timeoutNanos = session.scheduler.timeout.getTimeoutNanos();

@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A long pipeline earns the duration of each step that is served, so it gets backpressure instead of errors. A stream
  * on an overloaded node builds the same backlog, but must be refused in time. It differs in that its client keeps sending
- * of its own accord, so each such request cancels the credit of a whole step. See journal/recall-path.md.
+ * of its own accord, so each such request cancels the credit of a whole step. A client that never has more requests open
+ * than its first burst only refills a window, and cancels nothing. See journal/recall-path.md and journal/deep-window-refused.md.
  */
 final class PipelineCredit {
     /** A connection earns no credit for steps before it has this many unanswered ordered requests. */
@@ -17,7 +18,13 @@ final class PipelineCredit {
     /** The rest of a longer step counts towards the timeouts. */
     private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** The requests of this time, from when the connection had none open, are its first burst. */
+    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private int requestCount;
+    private long burstEndNanos;
+    private int burstCount;
+    private boolean isStream;
     private boolean isLongPipeline;
     private long totalNanos;
     private long stepStartNanos;
@@ -31,12 +38,20 @@ final class PipelineCredit {
         return totalNanos;
     }
 
-    void addOrderedRequest(long nowNanos) {
-        if (nowNanos - backpressureEndNanos >= 0) {
-            totalNanos = Math.max(0, totalNanos - MAX_STEP_NANOS);
-        }
+    /** @param followsStall whether this node has just stalled, which turns a stream into a burst */
+    void addOrderedRequest(long nowNanos, boolean followsStall) {
         if (requestCount++ == 0) {
             stepStartNanos = nowNanos;
+            burstEndNanos = nowNanos + BURST_NANOS;
+            burstCount = 0;
+            isStream = followsStall;
+        }
+        if (nowNanos - burstEndNanos < 0) {
+            burstCount++;
+        }
+        isStream |= requestCount > burstCount;
+        if (isStream && nowNanos - backpressureEndNanos >= 0) {
+            totalNanos = Math.max(0, totalNanos - MAX_STEP_NANOS);
         }
         isLongPipeline |= requestCount >= LONG_PIPELINE_COUNT;
     }

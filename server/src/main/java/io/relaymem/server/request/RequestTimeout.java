@@ -75,6 +75,11 @@ final class RequestTimeout {
         return isStopping && deadlineNanos - stopDeadlineNanos > 0 ? stopDeadlineNanos : deadlineNanos;
     }
 
+    /** Returns whether the requests that are read now may have waited in their sockets through a stall. */
+    boolean followsStall() {
+        return remainingBacklogIterations > 0;
+    }
+
     long getTimeoutNanos() {
         if (remainingBacklogIterations > 0) {
             return BACKLOG_TIMEOUT_NANOS;

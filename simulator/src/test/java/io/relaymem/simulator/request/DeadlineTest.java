@@ -26,6 +26,33 @@ class DeadlineTest extends RequestScenario {
     }
 
     @Test
+    void pipelineThatOutgrowsItsFirstBurstGetsNoError() {
+        setMeanNetworkDelay(MILLISECOND);
+        List<Call> calls = new ArrayList<>(sendCalls(connection, 500, this::createChainCall));
+        script.runFor(150 * MILLISECOND);
+        calls.addAll(sendCalls(connection, 10_000, this::createChainCall));
+        connection.exemptOpenCalls();
+
+        assertAllServed(calls);
+    }
+
+    @Test
+    void streamThatAStallTurnsIntoABurstIsRefusedInTime() {
+        setMeanNetworkDelay(10 * MILLISECOND);
+        server.stallLoop(300 * MILLISECOND);
+        List<Call> calls = new ArrayList<>();
+        while (calls.size() < 3_000) {
+            while (connection.getOpenCallCount() < 512) {
+                calls.add(connection.sendCall(createChainCall(calls.size())));
+            }
+            script.runFor(MILLISECOND);
+        }
+        connection.exemptOpenCalls();
+
+        assertPartlyServed(calls);
+    }
+
+    @Test
     void slowPipelineGetsNoErrorBesideOtherTraffic() {
         setMeanNetworkDelay(10 * MILLISECOND);
         SimulatedConnection otherConnection = server.openConnection(Protocol.RESP_ORDERED);
@@ -87,7 +114,6 @@ class DeadlineTest extends RequestScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "Each refill cancels credit, as in a stream", withExceptions = AssertionError.class)
     void clientThatRefillsADeepWindowGetsNoError() {
         setMeanNetworkDelay(10 * MILLISECOND);
         List<Call> calls = new ArrayList<>();
