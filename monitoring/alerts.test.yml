@@ -249,6 +249,28 @@ tests:
 
   - interval: 30s
     input_series:
+      - series: relaymem_impairment{cluster="c1", instance="n1", impairment="unreachable_from_clients"}
+        values: 0x19 1x19
+      - series: relaymem_resignations_total{cluster="c1", instance="n1"}
+        values: 0x19 1x19
+    alert_rule_test:
+      - { alertname: RelaymemNodeImpaired, eval_time: 9m }
+      - alertname: RelaymemNodeImpaired
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: c1, instance: n1, impairment: unreachable_from_clients }
+            exp_annotations:
+              summary: "The node is a bad leader: unreachable_from_clients."
+      - { alertname: RelaymemLeaderResigned, eval_time: 9m }
+      - alertname: RelaymemLeaderResigned
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: c1, instance: n1 }
+            exp_annotations:
+              summary: The node resigned because it lacked CPU time, lost packets or was unreachable from clients.
+
+  - interval: 30s
+    input_series:
       - series: relaymem_wal_sync_seconds_total{cluster="c1", instance="n1"}
         values: 0+1x19 20+20x19
       - series: relaymem_wal_syncs_total{cluster="c1", instance="n1"}

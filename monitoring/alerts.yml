@@ -164,6 +164,19 @@ groups:
         annotations:
           summary: More than 1% of the requests take over 16 ms.
 
+      - alert: RelaymemNodeImpaired
+        expr: avg_over_time(relaymem_impairment[1m]) > 0.5
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node is a bad leader: {{ $labels.impairment }}."
+
+      - alert: RelaymemLeaderResigned
+        expr: increase(relaymem_resignations_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The node resigned because it lacked CPU time, lost packets or was unreachable from clients.
+
       - alert: RelaymemSlowDisk
         expr: rate(relaymem_wal_sync_seconds_total[1m]) / rate(relaymem_wal_syncs_total[1m]) > 0.01
         for: 5m

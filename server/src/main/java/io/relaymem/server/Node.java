@@ -15,6 +15,7 @@ import io.relaymem.server.connection.LoopLoadMonitor;
 import io.relaymem.server.connection.RecallWorkers;
 import io.relaymem.server.connection.RequestProcessor;
 import io.relaymem.server.fleet.FleetRouter;
+import io.relaymem.server.health.HealthMonitor;
 import io.relaymem.server.http.HttpConnection;
 import io.relaymem.server.http.OperatorEndpoints;
 import io.relaymem.server.loop.DescriptorTable;
@@ -62,6 +63,7 @@ public final class Node implements AutoCloseable {
     private final RecallWorkers recallWorkers;
     private final List<RequestProcessor> processors;
     private final OperatorEndpoints operatorEndpoints;
+    private final HealthMonitor health;
     private final GracefulStop gracefulStop;
     private final RequestWarmup requestWarmup;
 
@@ -90,9 +92,10 @@ public final class Node implements AutoCloseable {
         List<RequestCounters> counters =
                 processors.stream().map(RequestProcessor::getCounters).toList();
         counters.forEach(loopCounters -> host.getUsageService().addSampler(loopCounters.getNamespaceSampler()));
+        health = new HealthMonitor(host, processors);
         gracefulStop = new GracefulStop(host, processors, budget);
-        operatorEndpoints =
-                new OperatorEndpoints(host, host, new NodeMetrics(counters, budget, events), security.getTokens());
+        operatorEndpoints = new OperatorEndpoints(
+                host, host, new NodeMetrics(counters, budget, events, health), security.getTokens());
         requestWarmup = new RequestWarmup(host, operatorEndpoints, onFatalError);
     }
 
@@ -112,6 +115,7 @@ public final class Node implements AutoCloseable {
                     System.gc();
                 },
                 this::optimizeRequestsIfBusy);
+        monitorHealth();
         // A smaller node has no CPU to spare for it.
         if (config.settings().hasDedicatedReplicaLoop()) {
             failoverWarmup = FailoverWarmupTrigger.createTrigger(host, MonotonicClock.getNanos());
@@ -153,6 +157,11 @@ public final class Node implements AutoCloseable {
             host.reloadCredentials();
             leaderDrain.transferIfDrained();
         });
+    }
+
+    /** Makes this node resign as leader while it is impaired. */
+    public void monitorHealth() {
+        health.start(onFatalError);
     }
 
     /** Starts the event loops and the peer connections. */
@@ -239,6 +248,7 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() {
 
+        health.stop();
         // The replica's loop stops first: it owns the listeners, and its closed connections start the election.
         loops.forEach(IoLoop::stop);
         if (fleet != null) {

@@ -1,5 +1,6 @@
 package io.relaymem.server;
 
+import io.netty.channel.Channel;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.message.Envelope;
@@ -31,6 +32,7 @@ import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.RestoreSourceFile;
 import io.relaymem.server.config.SettingsChange;
 import io.relaymem.server.core.NodeCore;
+import io.relaymem.server.health.MonitoredReplica;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.WakeupGrid;
 import io.relaymem.server.move.SlotService;
@@ -62,7 +64,7 @@ import org.slf4j.LoggerFactory;
  * Runs a {@link NodeCore} on real threads, sockets and disks. It is the only class that knows both the replica and the
  * client-facing code, which sees it as a {@link ReplicaGateway} and a {@link StatusSource}.
  */
-final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
+final class ReplicaHost implements MonitoredReplica, PeerListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
 
     /** The replica's versions start above this one. */
@@ -379,6 +381,21 @@ final class ReplicaHost implements ReplicaGateway, StatusSource, PeerListener {
     @Override
     public void finalizeUpgrade(Consumer<MaintenanceOutcome> callback) {
         getReplica().finalizeUpgrade(callback);
+    }
+
+    @Override
+    public ReplicaProgress getProgress() {
+        return getReplica().getProgress();
+    }
+
+    @Override
+    public List<Channel> listPeerChannels() {
+        return transport.listControlChannels();
+    }
+
+    @Override
+    public void setImpaired(boolean isImpaired) {
+        getReplica().setImpaired(isImpaired);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The client connections of one loop: flushes those that changed, and closes those that exceed a limit. */
 final class ConnectionSet {
@@ -38,6 +39,10 @@ final class ConnectionSet {
 
     void detachConnection(ClientConnection connection) {
         connections.remove(connection);
+    }
+
+    Stream<ClientConnection> streamConnections() {
+        return connections.stream();
     }
 
     void scheduleFlush(ClientConnection connection) {

@@ -44,6 +44,7 @@ public final class RequestProcessor {
 
     private final IoLoop loop;
     private final NodeReports probeReports;
+    private final ClientProbes clientProbes;
     private boolean parsingTimed;
     private long parsingStartNanos;
 
@@ -60,11 +61,16 @@ public final class RequestProcessor {
                 nanoClock, createExecutor(loop), createExecutor(replica.getLoop()), workers.pool, workers.queue);
         scheduler = new RequestScheduler(replica, budget, ports);
         connections = new ConnectionSet(budget);
+        clientProbes = new ClientProbes(connections, scheduler.getNowNanos());
         loop.scheduleRepeatedly(connections::checkTimeouts, StallDetector.CHECK_INTERVAL_MS);
     }
 
     public IoLoop getLoop() {
         return loop;
+    }
+
+    public ClientProbes getClientProbes() {
+        return clientProbes;
     }
 
     public NodeReports getProbeReports() {
@@ -82,6 +88,7 @@ public final class RequestProcessor {
 
     /** Counts a data request or a probe towards the load of {@code connection}. */
     public void countRequest(ClientConnection connection) {
+        clientProbes.recordRequest(connection, scheduler.getNowNanos());
         if (loadMonitor != null) {
             loadMonitor.countRequest(connection.move);
         }

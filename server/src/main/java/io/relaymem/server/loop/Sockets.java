@@ -17,6 +17,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
@@ -47,6 +48,11 @@ public final class Sockets {
     private static final int KEEPALIVE_INTERVAL_SECONDS = 15;
     private static final int KEEPALIVE_PROBE_COUNT = 4;
 
+    private static final int MIN_UNANSWERED_MS = 1_300;
+
+    /** The kernel sends no keepalive while data is unacknowledged. This many retransmission timeouts take 0.6 s or more. */
+    private static final int MIN_TIMEOUT_COUNT = 2;
+
     private Sockets() {}
 
     static IoHandlerFactory createIoHandlerFactory() {
@@ -66,6 +72,25 @@ public final class Sockets {
         return channel instanceof EpollSocketChannel socket
                 && socket.isOpen()
                 && socket.tcpInfo().lastDataSent() < TimeUnit.SECONDS.toMillis(periodSeconds);
+    }
+
+    /** Makes the kernel probe the open {@code channel} once it has received nothing for a second; with NIO, does nothing. */
+    public static void startKeepAliveProbe(Channel channel) {
+        if (channel instanceof EpollSocketChannel socket) {
+            socket.config().setTcpKeepIdle(1);
+        }
+    }
+
+    /** Ends {@link #startKeepAliveProbe}. Returns whether the probe, or retransmitted data, has gone unacknowledged. */
+    public static boolean finishKeepAliveProbe(Channel channel) {
+        if (!(channel instanceof EpollSocketChannel socket)) {
+            return false;
+        }
+        EpollTcpInfo info = socket.tcpInfo();
+        socket.config().setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS);
+        // After a pause of this process, the next probe may just have left, but an earlier one was acknowledged.
+        return (info.probes() > 0 && info.lastAckRecv() >= MIN_UNANSWERED_MS)
+                || info.retransmits() >= MIN_TIMEOUT_COUNT;
     }
 
     public static Bootstrap createBootstrap(IoLoop loop) {

@@ -106,6 +106,10 @@ final class PeerConnection extends ByteToMessageDecoder {
         }
     }
 
+    Channel getChannel() {
+        return channel;
+    }
+
     void close() {
         channel.close();
     }

@@ -14,6 +14,7 @@ import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.security.Revocations;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +70,10 @@ final class PeerLink {
     /** Any thread may call this. */
     boolean isConnected() {
         return connection != null;
+    }
+
+    Optional<Channel> findChannel() {
+        return Optional.ofNullable(connection).map(PeerConnection::getChannel);
     }
 
     PeerHello getHello() {

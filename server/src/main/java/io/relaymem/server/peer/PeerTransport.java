@@ -112,6 +112,13 @@ public final class PeerTransport implements Transport {
                 secrets.hasReloadFailed() || (tls != null && tls.hasReloadFailed()));
     }
 
+    public List<Channel> listControlChannels() {
+        return links.stream()
+                .filter(link -> link.getHello().trafficClass() == TrafficClass.CONTROL)
+                .flatMap(link -> link.findChannel().stream())
+                .toList();
+    }
+
     PeerLink getLink(int nodeId, TrafficClass trafficClass) {
         for (PeerLink link : links) {
             if (link.getHello().receiver() == nodeId && link.getHello().trafficClass() == trafficClass) {

@@ -18,6 +18,8 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineStatistics;
+import io.relaymem.server.health.HealthMonitor;
+import io.relaymem.server.health.Impairment;
 import io.relaymem.server.request.ClientBudget;
 import io.relaymem.server.request.RequestCounters;
 import io.relaymem.server.security.CredentialStatus;
@@ -28,6 +30,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -43,11 +46,14 @@ public final class NodeMetrics {
     private final List<RequestCounters> loopCounters;
     private final ClientBudget budget;
     private final EventCounters events;
+    private final HealthMonitor health;
 
-    public NodeMetrics(List<RequestCounters> loopCounters, ClientBudget budget, EventCounters events) {
+    public NodeMetrics(
+            List<RequestCounters> loopCounters, ClientBudget budget, EventCounters events, HealthMonitor health) {
         this.loopCounters = loopCounters;
         this.budget = budget;
         this.events = events;
+        this.health = health;
     }
 
     public String renderMetrics(NodeReport report) {
@@ -61,6 +67,7 @@ public final class NodeMetrics {
         metrics.addAll(createCredentialMetrics(report.credentials()));
         metrics.addAll(createRequestMetrics());
         metrics.addAll(createEventMetrics());
+        metrics.addAll(createHealthMetrics());
         return PrometheusTextFormatWriter.create().toDebugString(new MetricSnapshots(metrics));
     }
 
@@ -193,6 +200,17 @@ public final class NodeMetrics {
                         "client_buffer_bytes", "Incomplete requests and unsent replies", budget.getBufferedBytes()));
     }
 
+    private List<MetricSnapshot> createHealthMetrics() {
+        return List.of(
+                createSetGauge(
+                        "impairment",
+                        "1 for each fault that makes this node a bad leader",
+                        Impairment.class,
+                        health.getImpairments()),
+                createCounter("resignations", "Transfers that this node started because it was impaired", (double)
+                        health.getResignationCount()));
+    }
+
     private List<MetricSnapshot> createEventMetrics() {
         return List.of(
                 createCounters(
@@ -246,12 +264,17 @@ public final class NodeMetrics {
     }
 
     private static <E extends Enum<E>> MetricSnapshot createStateGauge(String name, String help, E current) {
+        return createSetGauge(name, help, current.getDeclaringClass(), Set.of(current));
+    }
+
+    private static <E extends Enum<E>> MetricSnapshot createSetGauge(
+            String name, String help, Class<E> type, Set<E> current) {
         GaugeSnapshot.Builder gauge =
                 GaugeSnapshot.builder().name(PREFIX + name).help(help);
-        for (E state : current.getDeclaringClass().getEnumConstants()) {
+        for (E state : type.getEnumConstants()) {
             gauge.dataPoint(GaugeDataPointSnapshot.builder()
                     .labels(Labels.of(name, StatusJson.formatName(state)))
-                    .value(state == current ? 1 : 0)
+                    .value(current.contains(state) ? 1 : 0)
                     .build());
         }
         return gauge.build();
