@@ -58,6 +58,11 @@ class ScriptedCluster:
     def encode_redirect(self, node_index):
         return encode_error(f"MOVED 1 {self.nodes[node_index].address}")
 
+    def encode_slot_range(self, first_slot, last_slot):
+        host, node_id = encode_bulk(self.host), encode_bulk(b"%040x" % (id(self) << 32))
+        rows = [b"*3\r\n%b:%d\r\n%b" % (host, node.server_address[1], node_id) for node in self.nodes]
+        return b"*%d\r\n:%d\r\n:%d\r\n" % (2 + len(rows), first_slot, last_slot) + b"".join(rows)
+
     def create_reply(self, receiver, command):
         if command[0] == b"AUTH" and command[1] != self.token:
             return encode_error("ERR UNAUTHENTICATED the token is not valid")
@@ -68,8 +73,7 @@ class ScriptedCluster:
             lines = "".join(f"relaymem_{name}:{value}\r\n" for name, value in (fields | self.zone_fields).items())
             return encode_bulk(f"cluster_state:{'fail' if receiver.lacks_quorum else 'ok'}\r\n{lines}".encode())
         if command[0] == b"CLUSTER":
-            rows = [b"*2\r\n%b:%d\r\n" % (encode_bulk(self.host), node.server_address[1]) for node in self.nodes]
-            return b"*1\r\n*%d\r\n:0\r\n:16383\r\n" % (2 + len(rows)) + b"".join(rows)
+            return b"*1\r\n" + self.encode_slot_range(0, 16383)
         if command[0] == b"MEM.PROBE":
             return encode_error("ERR INVALID_ARGUMENT unknown command")
         if not command[0].startswith(b"MEM."):

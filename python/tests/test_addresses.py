@@ -116,7 +116,7 @@ def test_client_uses_the_nodes_that_an_isolated_seed_omits(cluster):
 
     def create_reply(receiver, command):
         if receiver is seed and command == [b"CLUSTER", b"SLOTS"]:
-            return b"*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:%d\r\n" % seed.server_address[1]
+            return b"*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n$9\r\n127.0.0.1\r\n:%d\r\n$1\r\nc\r\n" % seed.server_address[1]
         if receiver is seed and command[0] == b"MEM.FORGET":
             return encode_error("CLUSTERDOWN NO_QUORUM isolated")
         return create_majority_reply(receiver, command)

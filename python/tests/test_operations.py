@@ -297,3 +297,20 @@ def test_query_ranks_by_keywords_and_order_by_time(client, namespace):
     assert list_ids(client.search(namespace, create_vector(1), query="order ORD-48213")) == ["m1", "m2"]
     assert list(map(list_ids, client.search_many([(namespace, "cancel"), (namespace, "tea")]))) == [["m2"], []]
     assert list_ids(client.list_memories(namespace, order="updated_at_ms")) == ["m1", "m2"]
+
+
+def test_quota_and_usage_cover_all_clusters(client, namespace):
+    names = [f"{namespace}/{number}" for number in range(8)]
+    for number, name in enumerate(names):
+        client.remember(name, "m1", "x" * 100 * number)
+
+    [quota] = [quota for quota in client.set_quota(namespace, max_bytes=1000) if quota.prefix == namespace]
+
+    assert (quota.max_bytes, quota.max_total_bytes) == (1000, None)
+    assert quota in client.list_quotas()
+    for name in names:
+        with pytest.raises(RequestError, match=r"^QUOTA_EXCEEDED"):
+            client.remember(name, "m2", "x" * 1000)
+    assert [usage.namespace for usage in client.fetch_usage(namespace, limit=6)] == names[:1:-1]
+    assert all(usage.requests > 0 for usage in client.fetch_usage(namespace, by="requests"))
+    assert quota not in client.remove_quota(namespace)

@@ -1,11 +1,19 @@
 import { endianness } from "node:os";
-import type { Cluster } from "./cluster.js";
+import { askAllClusters, listNames } from "./coverage.js";
 import { type CredentialOptions, Credentials } from "./credentials.js";
 import { RequestError } from "./errors.js";
-import { Fleet } from "./fleet.js";
+import { type Call, Fleet } from "./fleet.js";
 import { generateRequestId } from "./request-ids.js";
 import { computeSlot, findHashTag } from "./slots.js";
 import type { Memory, NamespacedMemory, Operation, Recall, Request, Schemas, WriteResult } from "./types.js";
+import {
+  fetchUsage,
+  type NamespaceUsage,
+  type Quota,
+  type QuotaRequest,
+  sendQuotaRequest,
+  type UsageRequest,
+} from "./usage.js";
 
 /** Nodes keep the result of a request id for 10 minutes, so retries must end before then. */
 const MAX_TIMEOUT_MS = 300_000;
@@ -97,16 +105,24 @@ export class Client {
   }
 
   /** Yields the namespaces that start with `prefix`, cluster by cluster, and in order within each. */
-  async *listNamespaces(prefix = ""): AsyncGenerator<string> {
-    for (const cluster of await this.#fleet.discoverClusters(prefix)) {
-      let cursor: string | null = null;
-      do {
-        const request = { prefix, limit: MAX_PAGE_SIZE, cursor };
-        const page: Schemas["NamespacePage"] = await this.#sendRequest("namespaces", request, cluster);
-        yield* page.namespaces;
-        cursor = page.cursor;
-      } while (cursor !== null);
-    }
+  listNamespaces(prefix = ""): AsyncGenerator<string> {
+    return listNames(this.#fleet, prefix, (cursor) =>
+      createCall("namespaces", { prefix, limit: MAX_PAGE_SIZE, cursor }),
+    );
+  }
+
+  /** Returns the largest or the busiest namespaces of all clusters. The requests to a node that fails are omitted. */
+  fetchUsage(request: UsageRequest = {}): Promise<NamespaceUsage[]> {
+    return fetchUsage(this.#fleet, request);
+  }
+
+  /** Changes a quota in all clusters, and returns all quotas. Like `listQuotas`, it needs an operator token. */
+  async changeQuota(request: QuotaRequest): Promise<Quota[]> {
+    return sendQuotaRequest(this.#fleet, encodeBody(request));
+  }
+
+  listQuotas(): Promise<Quota[]> {
+    return sendQuotaRequest(this.#fleet);
   }
 
   /** Closes the idle connections. They do not keep the process alive, and a later request opens a new one. */
@@ -120,10 +136,10 @@ export class Client {
     limit: number | undefined,
     compareRanks: (first: NamespacedMemory, second: NamespacedMemory) => number,
   ): Promise<NamespacedMemory[]> {
-    const clusters = findHashTag(request.prefix) ? [undefined] : await this.#fleet.discoverClusters(request.prefix);
-    const recalls = await Promise.all(
-      clusters.map((cluster) => this.#sendRequest<Schemas["PrefixRecall"]>(name, request, cluster)),
-    );
+    const call = createCall(name, request);
+    const recalls = findHashTag(request.prefix)
+      ? [await this.#fleet.executeCall<Schemas["PrefixRecall"]>(call)]
+      : await askAllClusters<Schemas["PrefixRecall"]>(this.#fleet, request.prefix, call);
     // The sort is stable, so the ties of one namespace keep their order.
     return recalls
       .flatMap((recall) => recall.memories)
@@ -135,11 +151,14 @@ export class Client {
     return this.#sendRequest(name, { ...request, request_id: request.request_id ?? generateRequestId() });
   }
 
-  async #sendRequest<Result>(name: string, request: Record<string, unknown>, cluster?: Cluster): Promise<Result> {
-    const slot = computeSlot(String(request.namespace ?? request.prefix));
-    const requestId = request.request_id as string | undefined;
-    return this.#fleet.executeCall({ path: `/v1/${name}`, body: encodeBody(request), slot, requestId, cluster });
+  async #sendRequest<Result>(name: string, request: Record<string, unknown>): Promise<Result> {
+    return this.#fleet.executeCall(createCall(name, request));
   }
+}
+
+function createCall(name: string, request: Record<string, unknown>): Call {
+  const slot = computeSlot(String(request.namespace ?? request.prefix));
+  return { path: `/v1/${name}`, body: encodeBody(request), slot, requestId: request.request_id as string | undefined };
 }
 
 function compareTimes(first: NamespacedMemory, second: NamespacedMemory): number {

@@ -27,6 +27,15 @@ export class Cluster {
     this.#nodes = addresses.map((address) => new Node(address, credentials));
   }
 
+  get nodes(): readonly Node[] {
+    return this.#nodes;
+  }
+
+  /** The slots in the last status. */
+  get slots(): string {
+    return this.#status?.slots ?? "";
+  }
+
   /** Writes prefer the leader, and recalls of one slot one node, whose CPU caches then hold its data. */
   selectNode(slot: number, isWrite: boolean, previous?: Node): Node {
     if (isWrite && this.#leader && !this.#leader.isExcluded()) {
@@ -39,7 +48,12 @@ export class Cluster {
   }
 
   /** Sends the request once `node` is known to belong to this cluster. */
-  async sendRequest<Result>(node: Node, path: string, body: string, deadline: number): Promise<Response<Result>> {
+  async sendRequest<Result>(
+    node: Node,
+    path: string,
+    body: string | undefined,
+    deadline: number,
+  ): Promise<Response<Result>> {
     if (this.#status && performance.now() > this.#statusTime + STATUS_LIFETIME_MS) {
       this.#statusTime = performance.now();
       node.verification = undefined;
@@ -61,6 +75,11 @@ export class Cluster {
   addNodes(addresses: string[]): void {
     const newAddresses = addresses.filter((address) => !this.#nodes.some((node) => node.address === address));
     this.#nodes.push(...newAddresses.map((address) => new Node(address, this.credentials)));
+  }
+
+  /** Makes the next request read the status again. */
+  expireStatus(): void {
+    this.#statusTime = Number.NEGATIVE_INFINITY;
   }
 
   recordRequest(): void {

@@ -5,23 +5,28 @@ import { Cluster } from "./cluster.js";
 import type { Credentials } from "./credentials.js";
 import { RequestError, TransportError } from "./errors.js";
 import type { Node } from "./node.js";
-import { computeSlot, findHashTag, parseSlotRanges, SLOT_COUNT } from "./slots.js";
+import { computeSlot, parseSlots, SLOT_COUNT } from "./slots.js";
 import type { ErrorCode, Schemas } from "./types.js";
 
 const IMMEDIATE_RETRY_COUNT = 3;
 const MAX_BACKOFF_EXPONENT = 8;
+/** After so many failed connections in a row, another cluster is asked, because this one may have been removed. */
+const FAILURES_PER_CLUSTER = 4;
 
 /** These follow from the stored result of a request id, so no other attempt can have a different outcome. */
 const STORED_RESULTS: ErrorCode[] = ["NOT_FOUND", "VERSION_MISMATCH", "REQUEST_ID_CONFLICT"];
 
 export interface Call {
   path: string;
-  body: string;
+  /** Absent in a GET. */
+  body?: string;
   slot: number;
   /** Absent in a recall. */
   requestId?: string;
-  /** By default the owner of `slot`. */
+  /** The cluster to try first, by default the owner of `slot`. After a result, the one that gave it. */
   cluster?: Cluster;
+  /** Whether no other cluster may answer. */
+  isPinned?: boolean;
 }
 
 export class Fleet {
@@ -44,6 +49,7 @@ export class Fleet {
     let node: Node | undefined;
     let code: ErrorCode = isWrite ? "NO_LEADER" : "NO_QUORUM";
     let mayCommit = false;
+    let failureCount = 0;
     const createError = (message: string) =>
       isWrite && mayCommit && !STORED_RESULTS.includes(code)
         ? new RequestError("OUTCOME_UNKNOWN", `the write may have been applied; ${message}`, call.requestId)
@@ -61,11 +67,16 @@ export class Fleet {
         message = response.message;
         mayCommit ||= response.wasSent;
         node.recordFailure();
+        if (++failureCount % FAILURES_PER_CLUSTER === 0 && !call.isPinned) {
+          cluster = this.#selectOtherCluster(cluster);
+        }
       } else if (!response.error) {
         node.recordSuccess();
+        call.cluster = cluster;
         return response.result;
       } else if (response.error.code === "WRONG_CLUSTER") {
         message = response.error.message;
+        failureCount = 0;
         cluster = this.#recordRedirect(call.slot, response.error);
       } else {
         ({ code, message } = response.error);
@@ -91,20 +102,53 @@ export class Fleet {
   }
 
   /**
-   * Returns the clusters that can have a namespace with `prefix`. HTTP has no list of them, so a count of such a
-   * namespace in each unknown slot is redirected to the slot's owner.
+   * Returns the presumed owners of `slots`, which must include those of the namespaces with `prefix`. HTTP has no list of
+   * clusters, so a count of such a namespace in each unknown slot is redirected to the slot's owner.
    */
-  async discoverClusters(prefix: string): Promise<Cluster[]> {
-    const fixedSlot = findHashTag(prefix) ? computeSlot(prefix) : undefined;
-    const listOwners = () => (fixedSlot === undefined ? this.#owners : [this.#owners[fixedSlot]]);
-    for (let suffix = 0; listOwners().includes(undefined);) {
+  async discoverOwners(prefix: string, slots: readonly number[]): Promise<Cluster[]> {
+    for (let suffix = 0; ;) {
+      const unknownSlots = new Set(slots.filter((slot) => !this.#owners[slot]));
+      if (unknownSlots.size === 0) {
+        return [...new Set(slots.map((slot) => this.#owners[slot] as Cluster))];
+      }
       let namespace: string;
       do {
         namespace = prefix + (suffix++).toString(36);
-      } while (this.#owners[computeSlot(namespace)] && listOwners().includes(undefined));
-      await this.executeCall({ path: "/v1/count", body: JSON.stringify({ namespace }), slot: computeSlot(namespace) });
+      } while (!unknownSlots.has(computeSlot(namespace)));
+      const call: Call = { path: "/v1/count", body: JSON.stringify({ namespace }), slot: computeSlot(namespace) };
+      // Without a redirect, only a new status tells which further slots the cluster has.
+      this.#seedCluster.expireStatus();
+      await this.executeCall(call);
+      this.#owners[call.slot] = call.cluster;
     }
-    return [...new Set(listOwners() as Cluster[])];
+  }
+
+  /** Returns the result of `cluster` or of a substitute, and the slots that it covers. It updates the presumed owners. */
+  async askCluster<Result extends { slots?: string }>(cluster: Cluster, call: Call): Promise<[Result, number[]]> {
+    const sentCall = { ...call, cluster };
+    const result = await this.executeCall<Result>(sentCall);
+    // A cluster states its slots once it has taken part in a move. Until then, they do not change.
+    const slots = parseSlots(result.slots ?? sentCall.cluster.slots);
+    this.#assignSlots(cluster, []);
+    this.#assignSlots(sentCall.cluster, slots);
+    return [result, slots];
+  }
+
+  /** Returns the result of each of `cluster`'s nodes that answers, or else rejects. */
+  async askNodes<Result>(cluster: Cluster, path: string, body: string): Promise<Result[]> {
+    const deadline = performance.now() + this.timeoutMs;
+    const responses = await Promise.all(
+      cluster.nodes.map((node) => cluster.sendRequest<Result>(node, path, body, deadline).catch(requireTransportError)),
+    );
+    const results = responses.flatMap((response) => ("result" in response ? [response.result] : []));
+    return results.length > 0
+      ? results
+      : [await this.executeCall<Result>({ path, body, slot: 0, cluster, isPinned: true })];
+  }
+
+  /** Reads each cluster's slots again, before a request whose result does not reveal a move. */
+  forgetOwners(): void {
+    this.#owners.fill(undefined);
   }
 
   close(): void {
@@ -118,15 +162,33 @@ export class Fleet {
       if (!this.#clustersByName.has(status.cluster)) {
         this.#clustersByName.set(status.cluster, cluster);
       }
-      for (const [firstSlot, lastSlot] of parseSlotRanges(status.slots)) {
-        this.#owners.fill(this.#clustersByName.get(status.cluster), firstSlot, lastSlot + 1);
+      this.#assignSlots(this.#clustersByName.get(status.cluster) as Cluster, parseSlots(status.slots));
+    });
+  }
+
+  #assignSlots(cluster: Cluster, slots: number[]): void {
+    this.#owners.forEach((owner, slot) => {
+      if (owner === cluster) {
+        this.#owners[slot] = undefined;
       }
     });
+    for (const slot of slots) {
+      this.#owners[slot] = cluster;
+    }
+  }
+
+  #selectOtherCluster(failed: Cluster): Cluster {
+    const others = [...this.#clustersByName.values()].filter((cluster) => cluster !== failed);
+    return others[Math.floor(Math.random() * others.length)] ?? failed;
   }
 
   #recordRedirect(slot: number, { cluster: name = "", addresses = [] }: Schemas["Error"]["error"]): Cluster {
     const cluster = this.#clustersByName.get(name) ?? this.#createCluster([]);
     cluster.addNodes(addresses);
+    if (this.#owners[slot] !== cluster) {
+      // Further slots have probably moved.
+      cluster.expireStatus();
+    }
     this.#clustersByName.set(name, cluster);
     this.#owners[slot] = cluster;
     return cluster;

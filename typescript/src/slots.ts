@@ -2,6 +2,8 @@
 
 export const SLOT_COUNT = 16384;
 
+const ALL_SLOTS = Array.from({ length: SLOT_COUNT }, (_, slot) => slot);
+
 /** Returns the text between the first `{` and the next `}`, which alone determines the slot, unless it is empty. */
 export function findHashTag(namespace: string): string | undefined {
   return /^[^{]*\{([^}]+)\}/.exec(namespace)?.[1];
@@ -18,7 +20,16 @@ export function computeSlot(namespace: string): number {
   return crc % SLOT_COUNT;
 }
 
-/** Returns the first and the last slot of each range in a text such as `0-99,200`. */
-export function parseSlotRanges(text: string): [number, number][] {
+function parseSlotRanges(text: string): [number, number][] {
   return [...text.matchAll(/(\d+)(?:-(\d+))?/g)].map(([, first, last]) => [Number(first), Number(last ?? first)]);
+}
+
+/** Returns the slots of a text such as `0-99,200`. */
+export function parseSlots(text: string): number[] {
+  return parseSlotRanges(text).flatMap(([first, last]) => ALL_SLOTS.slice(first, last + 1));
+}
+
+/** Returns the slots of the namespaces that start with `prefix`. */
+export function listPrefixSlots(prefix: string): readonly number[] {
+  return findHashTag(prefix) ? [computeSlot(prefix)] : ALL_SLOTS;
 }

@@ -101,3 +101,26 @@ test("a query ranks by keywords, alone or with a vector", async () => {
   assert.deepEqual(await searchIds({ query: "waits" }), ["m1"]);
   assert.deepEqual(await searchIds({ query: "order ORD-48213", vector: createVector(1) }), ["m1", "m2"]);
 });
+
+test("a quota and a usage report cover all clusters", async () => {
+  const prefix = `${randomUUID()}/`;
+  const names = Array.from({ length: 8 }, (_, index) => prefix + index);
+  for (const [index, namespace] of names.entries()) {
+    await client.remember({ namespace, id: "m1", text: "x".repeat(700 - 100 * index) });
+  }
+  const listLimits = (quotas) => quotas.filter((quota) => quota.prefix === prefix).map((quota) => quota.max_bytes);
+
+  assert.deepEqual(listLimits(await client.changeQuota({ prefix, max_bytes: 1000 })), [1000]);
+
+  assert.deepEqual(listLimits(await client.listQuotas()), [1000]);
+  for (const namespace of names) {
+    await assert.rejects(client.remember({ namespace, id: "m2", text: "x".repeat(1000) }), { code: "QUOTA_EXCEEDED" });
+  }
+  const largest = await client.fetchUsage({ prefix, limit: 6 });
+  assert.deepEqual(
+    largest.map(({ namespace }) => namespace),
+    names.slice(0, 6),
+  );
+  assert.ok((await client.fetchUsage({ prefix, by: "requests" })).every(({ requests }) => requests > 0));
+  assert.deepEqual(listLimits(await client.changeQuota({ prefix, remove: true })), []);
+});

@@ -39,6 +39,7 @@ const SAMPLES = {
     ...[1000, 1001].map((count) => createTags(count).map((id) => ({ op: "forget", id }))),
   ],
   order: ["version", "updated_at_ms", "id"],
+  query: ["t", "", "x".repeat(65536), "x".repeat(65537), 1],
   limit: [1, 0, 1000, 1001],
   k: [1, 0, 1000, 1001],
   min_score: [0.5, "0.5"],
@@ -54,6 +55,9 @@ const SAMPLES = {
     { other: 1 },
   ],
 };
+
+/** An update needs one field to change, and a search a query or a vector. */
+const FURTHER_FIELDS = { "/v1/update": { text: "t" }, "/v1/search": { vector } };
 
 const RECALL_FILTERS = [
   {
@@ -97,13 +101,13 @@ for (const [path, { post }] of Object.entries(description.paths).filter(([, item
     };
     const variations = [
       { unknown_field: 1 },
+      ...(path === "/v1/search" ? [{ vector: undefined }, { vector: undefined, query: "t" }] : []),
       ...required.map((name) => ({ [name]: undefined })),
       ...Object.keys(properties).flatMap((name) => (samples[name] ?? []).map((value) => ({ [name]: value }))),
     ];
     for (const variation of variations) {
       const fields = required.map((name) => [name, name === "request_id" ? randomUUID() : samples[name][0]]);
-      // An update needs one field to change.
-      const body = { ...Object.fromEntries(fields), ...(path === "/v1/update" && { text: "t" }), ...variation };
+      const body = { ...Object.fromEntries(fields), ...FURTHER_FIELDS[path], ...variation };
 
       const { error } = await sendRequest(path, body);
 
@@ -122,8 +126,12 @@ test("results have exactly the described fields", async () => {
   results.Count = await sendRequest("/v1/count", { namespace });
   results.NamespacePage = await sendRequest("/v1/namespaces", { limit: 1 });
 
+  // Only a cluster that has taken part in a move states its slots.
   for (const [name, result] of Object.entries(results)) {
-    assert.deepEqual(Object.keys(result).sort(), listFields(name));
+    assert.deepEqual(
+      Object.keys(result).sort(),
+      listFields(name).filter((field) => field !== "slots"),
+    );
   }
   assert.equal((await sendRequest("/v1/count", { namespace: "a" })).error.addresses.length, 3);
 });
@@ -135,7 +143,7 @@ test("the other endpoints answer as described", async () => {
     } else if (post.tags[0] === "operator") {
       assert.match((await sendRequest(path, { unknown_field: 1 })).error.message, /unknown (field|key) .unknown_field/);
       // No parameter is a fraction, so each is refused for its type, and no command runs.
-      for (const name of Object.keys(post.requestBody.content["application/json"].schema.properties)) {
+      for (const name of Object.keys(post.requestBody?.content["application/json"].schema.properties ?? {})) {
         const { error } = await sendRequest(path, { [name]: 0.5 });
         assert.equal(error.code, "INVALID_ARGUMENT");
         assert.match(error.message, new RegExp(name));

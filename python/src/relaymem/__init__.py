@@ -7,6 +7,7 @@ from ._errors import ErrorCode, RequestError
 from ._filters import Filter, Range, TagFilter
 from ._request_ids import generate_request_id
 from ._results import Memory, NamespacedMemory, Recall, WriteResult
+from ._usage import NamespaceUsage, Quota
 
 __all__ = [
     "AsyncClient",
@@ -18,7 +19,9 @@ __all__ = [
     "Forget",
     "Memory",
     "Metadata",
+    "NamespaceUsage",
     "NamespacedMemory",
+    "Quota",
     "Range",
     "Recall",
     "Remember",

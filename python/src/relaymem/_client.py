@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from functools import partial, update_wrapper
 from typing import Any, Concatenate, ParamSpec, Self, cast, get_args
 
-from . import _bulk, _operations, _prefixes
+from . import _bulk, _operations, _prefixes, _usage
 from ._credentials import FilePath, read_credentials
 from ._executor import Executor
 from ._namespaces import MAX_PAGE_SIZE, NamespaceListing
@@ -120,6 +120,10 @@ class Client(BaseClient):
     count_memories = _create_blocking_method(_operations.count_memories)
     list_prefix = _create_blocking_fleet_method(_prefixes.list_prefix)
     search_prefix = _create_blocking_fleet_method(_prefixes.search_prefix)
+    fetch_usage = _create_blocking_fleet_method(_usage.fetch_usage)
+    set_quota = _create_blocking_fleet_method(_usage.set_quota)
+    remove_quota = _create_blocking_fleet_method(_usage.remove_quota)
+    list_quotas = _create_blocking_fleet_method(_usage.list_quotas)
 
     def _finish_initialization(self) -> None:
         self._executor.discover_topology()
@@ -161,6 +165,10 @@ class AsyncClient(BaseClient):
     count_memories = _create_async_method(_operations.count_memories)
     list_prefix = _create_async_fleet_method(_prefixes.list_prefix)
     search_prefix = _create_async_fleet_method(_prefixes.search_prefix)
+    fetch_usage = _create_async_fleet_method(_usage.fetch_usage)
+    set_quota = _create_async_fleet_method(_usage.set_quota)
+    remove_quota = _create_async_fleet_method(_usage.remove_quota)
+    list_quotas = _create_async_fleet_method(_usage.list_quotas)
 
     async def __aenter__(self) -> Self:
         await self._executor.discover_topology_async()

@@ -151,6 +151,8 @@ def _execute_attempt(call: Call) -> None:
             reply = execute_probed_recall(
                 call.cluster.nodes, call.node, call.arguments, call.attempt_timeout_s, is_repeat=call.is_repeat
             )
-        call.outcome = call.node.execute_command(call.arguments, call.attempt_timeout_s) if reply is None else reply
+        if reply is None:
+            reply = call.node.execute_command(call.arguments, call.attempt_timeout_s, is_forwarded=call.is_forwarded)
+        call.outcome = reply
     except AttemptError as error:
         call.outcome = error

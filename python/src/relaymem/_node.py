@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from typing import Any, NamedTuple, Self, TypeVar
+from typing import Any, NamedTuple, Self, TypeVar, cast
 
 import redis
 
@@ -23,10 +23,16 @@ MAX_ATTEMPT_TIMEOUT_S = 2.4
 HEALTH_CHECK_COMMAND: Arguments = ["CLUSTER", "INFO"]
 HEALTH_CHECKS_PER_TIMEOUT = 3
 
+SET_NAME_COMMAND = "CLIENT", "SETINFO", "LIB-NAME", "relaymem-python"
+"""A fleet refuses to move slots while a client is connected that may be of a release that cannot follow them."""
+
+FORWARD_ON_COMMAND, FORWARD_OFF_COMMAND = ("CLIENT", "FORWARD", "ON"), ("CLIENT", "FORWARD", "OFF")
+
 _MAX_CONNECTION_COUNT = 1024
 _BASE_EXCLUSION_S = 0.25
 _MAX_EXCLUSION_S = 16.0
 _EXCLUSION_GROWTH = 4
+_RECOVERY_CHECK_INTERVAL_S = 0.25
 
 ResultT = TypeVar("ResultT")
 
@@ -130,6 +136,7 @@ class Node:
         self._failure_time = 0.0
         self._exclusion_s = 0.0
         self._healthy_time = 0.0
+        self._next_recovery_check_time = 0.0
         register_fork_reset(self)
 
     def reset_after_fork(self) -> None:
@@ -144,14 +151,20 @@ class Node:
         old_pool.disconnect(inuse_connections=False)
         self.probe_pool.close_connections()
 
-    def execute_command(self, arguments: Arguments, timeout_s: float) -> Any:
-        """Return the reply, or raise `AttemptError`."""
+    def execute_command(self, arguments: Arguments, timeout_s: float, *, is_forwarded: bool = False) -> Any:
+        """Return the reply, or raise `AttemptError`. With `is_forwarded`, a follower passes a write to its leader."""
         pool = self._pool
         try:
-            connection = pool.get_connection()
+            connection = cast(BlockingConnection, pool.get_connection())
         except redis.RedisError as error:
             raise self.translate_error(error, may_commit=False) from None
         try:
+            if is_forwarded is not connection.forwards_writes:
+                command = FORWARD_ON_COMMAND if is_forwarded else FORWARD_OFF_COMMAND
+                # A node of release 1da26b19 refuses it, and then redirects the write.
+                with suppress(redis.ResponseError):
+                    self._exchange_messages(connection, [*command], timeout_s)
+                    connection.forwards_writes = is_forwarded
             return self._exchange_messages(connection, arguments, timeout_s)
         except (redis.RedisError, UnicodeEncodeError) as error:
             raise self.translate_error(error, may_commit=True) from None
@@ -199,12 +212,19 @@ class Node:
         """Close the idle connections now, and the others when their attempts end."""
         self.replace_connections()
 
-    def _start_health_check(self, timeout_s: float) -> None:
+    def start_recovery_check(self) -> None:
+        """End the node's exclusion, in the background, if it answers again."""
+        if (now := time.monotonic()) >= self._next_recovery_check_time:
+            self._next_recovery_check_time = now + _RECOVERY_CHECK_INTERVAL_S
+            self._start_health_check(STALL_TIMEOUT_S, self.record_success)
+
+    def _start_health_check(self, timeout_s: float, on_healthy: Callable[[], None] = lambda: None) -> None:
         def check_health() -> None:
             try:
                 with suppress(AttemptError):
                     if is_healthy_reply(self.execute_command(HEALTH_CHECK_COMMAND, timeout_s)):
                         self._healthy_time = time.monotonic()
+                        on_healthy()
             finally:
                 lock.release()
 
@@ -259,10 +279,11 @@ class _TokenProvider(redis.CredentialProvider):
 
 
 def _perform_handshake(admit_node: Callable[[str], bool], connection: redis.Connection) -> None:
-    is_admitted = False
+    is_admitted = cast(BlockingConnection, connection).forwards_writes = False
     try:
         connection.on_connect()
-        connection.send_command("CLUSTER", "INFO")
+        connection.send_packed_command(connection.pack_commands([SET_NAME_COMMAND, HEALTH_CHECK_COMMAND]))
+        connection.read_response()
         is_admitted = admit_node(connection.read_response().decode())
     finally:
         # Also on KeyboardInterrupt: the pool would reuse the unchecked connection.

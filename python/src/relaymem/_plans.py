@@ -9,9 +9,10 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import Any, TypeAlias, TypeVar
 
+from ._cluster import Cluster
 from ._encoding import Arguments
 from ._errors import RequestError
-from ._routing import Cluster
+from ._node import Node
 
 MAX_STEP_SIZE = 1000
 """Bounds the requests that a plan holds in memory at once."""
@@ -23,13 +24,14 @@ T = TypeVar("T")
 class Request:
     """A command for `cluster`, by default the owner of the namespace in `arguments[1]`.
 
-    `request_id` is None for a recall.
+    `request_id` is None for a recall. With `node`, the command is attempted once, on that node of `cluster`.
     """
 
     arguments: Arguments
     request_id: str | None = None
     allows_probes: bool = False
     cluster: Cluster | None = None
+    node: Node | None = None
 
 
 class PrefetchingStep(list[Request]):

@@ -3,12 +3,13 @@
 from typing import Any
 
 from ._changes import Tags, Vector
+from ._coverage import ask_slot_owners
 from ._encoding import encode_options
 from ._filters import Filter
-from ._namespaces import has_hash_tag
-from ._plans import Plan, Request, send_request, send_requests
+from ._plans import Plan, Request, send_request
 from ._results import NamespacedMemory, decode_namespaced_memory
 from ._routing import Topology
+from ._slots import ALL_SLOTS, compute_prefix_slots
 
 _VERSION, _SCORE, _UPDATED_AT_MS, _NAMESPACE = 1, 5, 8, 10
 
@@ -51,10 +52,9 @@ def fetch_prefix_rows(
         arguments = ["MEM.LISTPREFIX", prefix, *encode_options(limit=limit, **options)]
     else:
         arguments = ["MEM.SEARCHPREFIX", prefix, *encode_options(vector=vector, k=limit, **options)]
-    if has_hash_tag(prefix):
+    if compute_prefix_slots(prefix) != ALL_SLOTS:
         return list((yield from send_request(Request(arguments)))[2])
-    replies = yield from send_requests([Request(arguments, cluster=cluster) for cluster in topology.clusters], list)
-    rows = [row for _, _, cluster_rows in replies for row in cluster_rows]
+    rows = [row for answer in (yield from ask_slot_owners(topology, arguments, ALL_SLOTS)) for row in answer.rows]
     # The sort is stable, so the ties of one namespace keep their order.
     return sorted(rows, key=_get_time_order if vector is None else _get_score_order)[: int(limit)]
 

@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from ._fork import register_fork_reset
 
+_MIN_PROMPT_INTERVAL_S = 0.02
 _MIN_INTERVAL_S = 1.0
 _MAX_INTERVAL_S = 30.0
 
@@ -18,6 +19,7 @@ class Refresher:
         self._refresh = weakref.WeakMethod(refresh)
         self._thread: threading.Thread | None = None
         self._is_requested = False
+        self._wakeup = threading.Event()
         register_fork_reset(self)
 
     def start_thread(self) -> None:
@@ -31,6 +33,7 @@ class Refresher:
                 self._thread = None
 
     def reset_after_fork(self) -> None:
+        self._wakeup = threading.Event()
         self._thread = None
 
     def stop_thread(self) -> None:
@@ -39,10 +42,15 @@ class Refresher:
     def request_refresh(self) -> None:
         self._is_requested = True
 
+    def request_prompt_refresh(self) -> None:
+        self._is_requested = True
+        self._wakeup.set()
+
     def _run_loop(self) -> None:
         due_time = time.monotonic() + _MAX_INTERVAL_S
         while True:
-            time.sleep(_MIN_INTERVAL_S)
+            self._wakeup.wait(_MIN_INTERVAL_S)
+            self._wakeup.clear()
             refresh = self._refresh()
             if refresh is None or self._thread is not threading.current_thread():
                 return
@@ -51,3 +59,4 @@ class Refresher:
                 refresh()
                 due_time = time.monotonic() + _MAX_INTERVAL_S
             del refresh
+            time.sleep(min(_MIN_PROMPT_INTERVAL_S, _MIN_INTERVAL_S))

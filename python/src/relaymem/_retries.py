@@ -42,6 +42,7 @@ class Call:
     """The reply, the `AttemptError` of the last attempt, or the final `RequestError`."""
 
     is_repeat = False
+    is_forwarded = False
     _retry_count = 0
     _may_commit = False
     _last_refusal_code: ErrorCode | None = None
@@ -52,9 +53,10 @@ class Call:
         self.uses_probes = uses_probes and request.allows_probes
         self.attempt_timeout_s = min(_FIRST_ATTEMPT_TIMEOUT_S, MAX_ATTEMPT_TIMEOUT_S)
         self._request_id = request.request_id
-        self._is_write = request.request_id is not None
+        self.is_write = request.request_id is not None
         self._topology = topology
-        self._slot = key_slot(str(self.arguments[1]).encode(errors="replace"))
+        self._request = request
+        self._slot = key_slot(str(self.arguments[1]).encode(errors="replace")) if len(self.arguments) > 1 else 0
         self.cluster = request.cluster or topology.get_cluster(self._slot)
         self.cluster.budget.record_request()
 
@@ -65,8 +67,13 @@ class Call:
             leader = None if self.is_repeat else self.cluster.find_reporting_leader()
             self.is_repeat = True
             self.uses_probes = leader is not None
-        previous = self.node if self._retry_count else None
-        self.node = leader or self.cluster.select_node(self._slot, previous, is_write=self._is_write)
+        previous = None
+        if self._retry_count:
+            previous = self.node
+            self.cluster = self._request.cluster or self._topology.get_cluster(self._slot)
+        cluster = self.cluster
+        self.node = self._request.node or leader or cluster.select_node(self._slot, previous, is_write=self.is_write)
+        self.is_forwarded = self.is_write and self.node is not cluster.leader and cluster.forwards_writes()
         self.node.active_calls.add(self)
         # The barrier of a node in the client's zone takes about as long as probes, and fewer packets.
         if self.uses_probes and self.node in self.cluster.local_nodes:
@@ -74,8 +81,8 @@ class Call:
 
     def record_success(self) -> None:
         self.node.record_success()
-        if self._is_write:
-            self.cluster.leader = self.node
+        if self.is_write and not self.is_forwarded:
+            self.cluster.replace_leader(self.node)
 
     def record_failure(self, error: AttemptError) -> bool:
         """Return whether the request may be retried. Otherwise `outcome` is its final error."""
@@ -84,7 +91,9 @@ class Call:
         self._may_commit |= error.may_commit
         match error:
             case RedirectError():
-                self.cluster = self._topology.record_redirect(self._slot, self.cluster, error.target)
+                self._topology.record_redirect(
+                    self._slot, self.cluster, node.address, error.target, is_write=self.is_write
+                )
             case RefusalError():
                 self._last_refusal_code = error.code
                 # Excluding an overloaded node would move a hot namespace's load from node to node.
@@ -98,12 +107,16 @@ class Call:
                         return True
                 if not error.retryable:
                     self.abort(str(error))
-                return error.retryable
+                    return False
             case AttemptTimeoutError():
                 self.attempt_timeout_s = min(2 * self.attempt_timeout_s, MAX_ATTEMPT_TIMEOUT_S)
                 self._exclude_node()
             case DisconnectedError():
                 self._exclude_node()
+        # A cluster without slots may have been removed.
+        if self._request.node or (self._request.cluster and not self.cluster.slots):
+            self.abort(str(error))
+            return False
         return True
 
     def acquire_retry_token(self) -> bool:
@@ -121,8 +134,8 @@ class Call:
         return retry_after_s + random.uniform(0, range_s)
 
     def abort(self, message: str) -> None:
-        code = self._last_refusal_code or (ErrorCode.NO_LEADER if self._is_write else ErrorCode.NO_QUORUM)
-        if self._is_write and self._may_commit and code not in _STORED_RESULTS:
+        code = self._last_refusal_code or (ErrorCode.NO_LEADER if self.is_write else ErrorCode.NO_QUORUM)
+        if self.is_write and self._may_commit and code not in _STORED_RESULTS:
             code, message = ErrorCode.OUTCOME_UNKNOWN, f"the write may have been applied; {message}"
         self.outcome = RequestError(code, message, self._request_id)
 

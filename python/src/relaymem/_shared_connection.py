@@ -8,9 +8,12 @@ from typing import Any, cast
 
 from ._errors import ErrorCode
 from ._node import (
+    FORWARD_OFF_COMMAND,
+    FORWARD_ON_COMMAND,
     HEALTH_CHECK_COMMAND,
     HEALTH_CHECKS_PER_TIMEOUT,
     MAX_ATTEMPT_TIMEOUT_S,
+    SET_NAME_COMMAND,
     AttemptError,
     AttemptTimeoutError,
     DisconnectedError,
@@ -65,6 +68,7 @@ class SharedConnection(asyncio.Protocol):
         self._queued: deque[tuple[Call, AttemptGroup]] = deque()
         self._unanswered: dict[int, tuple[Call, AttemptGroup]] = {}
         self._next_sequence = 0
+        self._forwards_writes = False
         self._health_check_sequence: int | None = None
         self._output = bytearray()
         self._is_writing_paused = False
@@ -92,7 +96,7 @@ class SharedConnection(asyncio.Protocol):
         limit_unsent_bytes(transport.get_extra_info("socket"))
         token = self._node.credentials.read_token()
         commands: list[Any] = [("AUTH", token)] if token else []
-        commands += [("CLUSTER", "INFO"), ("CLIENT", "UNORDERED", "ON")]
+        commands += [SET_NAME_COMMAND, ("CLUSTER", "INFO"), ("CLIENT", "UNORDERED", "ON")]
         self._handshake_length = len(commands)
         self._silent_s = self._stalled_s = 0.0
         self._transport.write(b"".join(map(pack_command, commands)))
@@ -172,6 +176,9 @@ class SharedConnection(asyncio.Protocol):
         ):
             call, group = attempt = queued.popleft()
             if not group.future.cancelled():
+                if call.is_forwarded is not self._forwards_writes and call.is_write:
+                    self._forwards_writes = call.is_forwarded
+                    self._send_command(pack_command(FORWARD_ON_COMMAND if call.is_forwarded else FORWARD_OFF_COMMAND))
                 try:
                     unanswered[self._send_command(_encode_command(call))] = attempt
                 except RefusalError as error:

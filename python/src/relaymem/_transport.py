@@ -70,6 +70,8 @@ class _DeadlineSocket:
 class BlockingConnection(redis.Connection):
     """A connection that obeys `request_deadline`. `redis.SSLConnection` would create a TLS context for each."""
 
+    forwards_writes = False
+
     def __init__(self, *, tls_context: ssl.SSLContext | None, server_name: str, **options: Any) -> None:
         super().__init__(**options)  # type: ignore[no-untyped-call]
         self._tls_context = tls_context

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One cluster's answer to a request across namespaces.
  *
- * @param slots those that the answer covers; null if the node is of a release that does not state them
+ * @param slots those that the answer covers; null if the cluster has never taken part in a move
  */
 record ClusterAnswer(Object result, @Nullable List<SlotRange> slots, InetSocketAddress source) {
     /** {@code cluster} is the one that was asked. */

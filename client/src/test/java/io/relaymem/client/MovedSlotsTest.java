@@ -56,8 +56,7 @@ class MovedSlotsTest {
 
     private synchronized void moveBoundary(int slot) {
         boundary = slot;
-        List<String> slots =
-                List.of(slot == 0 ? "" : "0-" + (slot - 1), slot == HashSlots.SLOT_COUNT ? "" : slot + "-16383");
+        List<String> slots = listSlots(slot);
         String table = IntStream.range(0, 2)
                 .filter(cluster -> !slots.get(cluster).isEmpty())
                 .mapToObj(cluster -> "%032d%08d %s@0 master - 0 0 1 connected %s\n"
@@ -69,6 +68,10 @@ class MovedSlotsTest {
             node.clusterInfo = "relaymem_cluster_id:c%d\r\nrelaymem_slots:%s\r\nrelaymem_addresses:%s\r\n"
                     .formatted(cluster, slots.get(cluster), node.getAddress());
         }
+    }
+
+    private static List<String> listSlots(int slot) {
+        return List.of(slot == 0 ? "" : "0-" + (slot - 1), slot == HashSlots.SLOT_COUNT ? "" : slot + "-16383");
     }
 
     private int findOwner(String namespace) {
@@ -94,9 +97,10 @@ class MovedSlotsTest {
                 .filter(name -> findOwner(name) == cluster && name.compareTo(cursor) > 0)
                 .limit(PAGE_SIZE)
                 .toList();
-        return "*3\r\n:1\r\n" + (names.size() == PAGE_SIZE ? formatBulk(names.getLast()) : "$-1\r\n") + "*"
+        return "*4\r\n:1\r\n" + (names.size() == PAGE_SIZE ? formatBulk(names.getLast()) : "$-1\r\n") + "*"
                 + names.size() + "\r\n"
-                + names.stream().map(ScriptedNode::formatBulk).collect(Collectors.joining());
+                + names.stream().map(ScriptedNode::formatBulk).collect(Collectors.joining())
+                + formatBulk(listSlots(boundary).get(cluster));
     }
 
     private void assertOwnersAnswer() {

@@ -82,7 +82,7 @@ final class PrefixRanking implements AutoCloseable {
 
     void emitMemories(long index, RecallSink sink) {
         MemoryView view = new MemoryView();
-        sink.onPrefixHeader(index, entries.size());
+        sink.onHeader(index, /* cursor= */ null, entries.size());
         for (Entry entry : entries) {
             view.setRecord(entry.record(), entry.score());
             view.setWallOffsetMs(entry.wallOffsetMs());

@@ -1,7 +1,10 @@
 package io.relaymem.engine;
 
+import io.relaymem.api.ErrorCode;
 import io.relaymem.api.HashSlots;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.RequestException;
+import io.relaymem.engine.move.SlotTable;
 import io.relaymem.engine.query.RecentScan;
 import io.relaymem.engine.query.Scan;
 import io.relaymem.engine.query.SharedWork;
@@ -66,18 +69,40 @@ final class PrefixRecall implements RecallSink {
         EngineState state = partitions.getState();
         long index = state.getAppliedIndex();
         RecallExecutor.requireMinIndex(index, request.minIndex());
+        SlotTable slots = requireUnmovedSlots(index);
         try (ranking) {
             for (MemoryStore memories :
                     request.hasSlot() ? List.of(state.findStore(request.prefix())) : state.getStores()) {
                 for (int shardIndex = 0; shardIndex < NamespaceTable.SHARD_COUNT; shardIndex++) {
-                    if (!tryScanShard(memories, shardIndex)) {
+                    if (!tryScanShard(memories, shardIndex, slots)) {
                         return false;
                     }
                 }
             }
+            // A slot that has left meanwhile may have lost names that the scan had not reached.
+            slots = requireUnmovedSlots(index);
+            if (!request.hasSlot()) {
+                RecallExecutor.emitCoveredSlots(slots, sink);
+            }
             ranking.emitMemories(index, sink);
             return true;
+        } catch (RequestException e) {
+            // One namespace's slot has changed its state, which is no reason to redirect the whole request.
+            throw e.getCode() == ErrorCode.WRONG_CLUSTER && !request.hasSlot()
+                    ? new RequestException(ErrorCode.REPLICA_BEHIND, e.getMessage())
+                    : e;
         }
+    }
+
+    /** Returns the current table, or throws unless the request's slots are those that the cluster served at {@code index}. */
+    private SlotTable requireUnmovedSlots(long index) {
+        SlotTable slots = partitions.getState().getSlots().getTable();
+        if (request.hasSlot()) {
+            slots.requireServed(request, HashSlots.computeSlot(request.prefix()), index);
+        } else {
+            slots.requireSettled(index);
+        }
+        return slots;
     }
 
     /** Returns the scan for the list of one namespace, which skips what cannot enter the ranking. */
@@ -110,7 +135,7 @@ final class PrefixRecall implements RecallSink {
         sink.checkDeadline();
     }
 
-    private boolean tryScanShard(MemoryStore memories, int shardIndex) {
+    private boolean tryScanShard(MemoryStore memories, int shardIndex, SlotTable slots) {
         if (isInline && memories.getLargeWriteShard() != null) {
             return false;
         }
@@ -124,7 +149,9 @@ final class PrefixRecall implements RecallSink {
                 sink.checkDeadline();
                 source = new PrefixRanking.Source(name, memories);
                 int slot = HashSlots.computeSlot(name);
-                if (!executor.executeRecall(partitions, createRequest(name), slot, isInline, overdueTimeMs, this)) {
+                if (slots.isOwned(slot)
+                        && !executor.executeRecall(
+                                partitions, createRequest(name), slot, isInline, overdueTimeMs, this)) {
                     return false;
                 }
             }

@@ -6,6 +6,7 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
 import io.relaymem.engine.keyword.Bm25Ranking;
+import io.relaymem.engine.move.SlotTable;
 import io.relaymem.engine.offheap.NativeChecksum;
 import io.relaymem.engine.query.CountScan;
 import io.relaymem.engine.query.GetScan;
@@ -199,10 +200,17 @@ final class RecallExecutor {
             if (listing.getPage().hasDueNamespace(startOverdueTimeMs)) {
                 throw createOverdueError();
             }
+            emitCoveredSlots(listing.getSlotTable(), sink);
             sink.onNamespaces(
                     listing.getIndex(),
                     listing.getPage().getNextCursor(),
                     listing.getPage().getNames());
+        }
+    }
+
+    static void emitCoveredSlots(SlotTable slots, RecallSink sink) {
+        if (slots.isInitialized()) {
+            sink.onCoveredSlots(slots.getOwnedSlots());
         }
     }
 

@@ -1,6 +1,7 @@
 package io.relaymem.engine;
 
 import io.relaymem.engine.query.SharedWork;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +13,8 @@ public interface RecallSink {
     /** {@code cursor} is ASCII, and null unless a list has another page. */
     void onHeader(long index, byte @Nullable [] cursor, int memoryCount);
 
-    /** Replaces {@link #onHeader} in a recall across namespaces, whose memories have {@link MemoryView#getNamespace}. */
-    default void onPrefixHeader(long index, int memoryCount) {
-        onHeader(index, null, memoryCount);
-    }
+    /** Precedes the result of a request without a slot, if the cluster has taken part in a move: the slots that it covers. */
+    default void onCoveredSlots(BitSet slots) {}
 
     void onMemory(MemoryView memory);
 

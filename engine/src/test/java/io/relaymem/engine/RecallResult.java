@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** A copy of everything that a recall sent to its sink. */
@@ -12,6 +13,7 @@ class RecallResult implements RecallSink {
     final List<StoredMemory> memories = new ArrayList<>();
     final List<Double> scores = new ArrayList<>();
     final List<String> memoryNamespaces = new ArrayList<>();
+    BitSet coveredSlots;
     long index;
     byte[] cursor;
     long matchCount = -1;
@@ -39,6 +41,11 @@ class RecallResult implements RecallSink {
 
     List<String> getIds() {
         return memories.stream().map(StoredMemory::id).toList();
+    }
+
+    @Override
+    public void onCoveredSlots(BitSet slots) {
+        coveredSlots = slots;
     }
 
     @Override

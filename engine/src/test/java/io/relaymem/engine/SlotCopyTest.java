@@ -122,6 +122,52 @@ class SlotCopyTest {
     }
 
     @Test
+    void prefixRecallCoversExactlyTheOwnedSlots() {
+        int slot = HashSlots.computeSlot(toBytes("{moving}1"));
+        slots.set(slot);
+        source.applyOperations("{moving}1", createRemember("a", "text", null));
+        source.applyOperations("staying", createRemember("a", "text", null));
+        assertThat(source.recall(createPrefixList("")).coveredSlots).isNull();
+        beginMove();
+        copyUntilComplete();
+        assertThat(target.recall(createPrefixList("")).memories).isEmpty();
+        assertRecallFails(target, createPrefixList("{moving}"), ErrorCode.WRONG_CLUSTER);
+
+        RecallResult duringMove = new RecallResult() {
+            private boolean hasMoved;
+
+            @Override
+            public void checkDeadline() {
+                if (!hasMoved) {
+                    hasMoved = true;
+                    finishMove();
+                    applyAtSource(new MoveCommand.Release(move.id()));
+                }
+            }
+        };
+        assertThatThrownBy(() -> source.engine.recall(createPrefixList("staying"), duringMove))
+                .hasMessageContaining("slots are changing");
+
+        assertThat(source.recall(createPrefixList("")).memoryNamespaces).containsExactly("staying");
+        assertThat(source.recall(createListing()).coveredSlots.get(slot)).isFalse();
+        assertThat(target.recall(createPrefixList("")).memoryNamespaces).containsExactly("{moving}1");
+        assertThat(target.recall(createPrefixList("")).coveredSlots.get(slot)).isTrue();
+        assertRecallFails(source, createPrefixList("{moving}2"), ErrorCode.WRONG_CLUSTER);
+    }
+
+    private static RecallRequest createPrefixList(String prefix) {
+        return new RecallRequest.AcrossNamespaces(
+                toBytes(prefix),
+                null,
+                10,
+                List.of(),
+                null,
+                Double.NEGATIVE_INFINITY,
+                RecallRequest.LINEARIZABLE,
+                false);
+    }
+
+    @Test
     void purgeDeletesOnlyTheReleasedSlots() {
         slots.set(HashSlots.computeSlot(toBytes("moving")));
         source.applyOperations("moving", createRemember("a", "text", null));

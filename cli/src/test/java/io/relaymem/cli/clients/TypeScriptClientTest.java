@@ -10,7 +10,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Compiles the npm package, which checks its types, and runs {@code typescript/test}. */
 class TypeScriptClientTest {
     /** The last one kills nodes. */
-    private static final List<String> SUITES = List.of("openapi", "retries", "client", "mem0", "package", "failover");
+    private static final List<String> SUITES =
+            List.of("openapi", "retries", "moves", "client", "mem0", "package", "failover");
 
     @Test
     void packagePassesItsTestsAndItsDocumentedExamples(@TempDir Path directory) {

@@ -30,10 +30,7 @@ record ClusterIdentity(
                 .toList();
         return Optional.of(new ClusterIdentity(
                 fields.group(1),
-                Stream.of(fields.group(2).split(","))
-                        .filter(range -> !range.isEmpty())
-                        .map(Discovery::parseSlotRange)
-                        .toList(),
+                Discovery.parseSlotRanges(fields.group(2)),
                 addresses,
                 Stream.concat(Stream.of(fields.group(1)), Stream.ofNullable(fields.group(4)))
                         .toList(),

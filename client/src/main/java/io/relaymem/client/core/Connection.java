@@ -11,10 +11,8 @@ import io.netty.handler.codec.DecoderException;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteResult;
 import io.relaymem.api.probe.ReportHeader;
-import io.relaymem.client.core.ClusterLayout.SlotRange;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,9 +31,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private static final long CANCELLATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long MIN_CANCELLED_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-    private static final Refusal SLOTS_CHANGED =
-            new Refusal(ErrorCode.REPLICA_BEHIND, "the cluster's slots changed during the request", 0);
 
     private final ClientCore core;
     private final Node node;
@@ -57,10 +52,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
 
     private long highestAnsweredSequence;
 
-    /** What the node stated before the command {@link #firstSequenceOfSlots} was sent; null if it states no slots. */
-    private @Nullable List<SlotRange> servedSlots;
-
-    private long firstSequenceOfSlots;
     private int attemptCount;
     private int recallCount;
     private boolean ready;
@@ -256,7 +247,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         if (identity != null && !core.admitNode(node, identity)) {
             throw new DecoderException("the node belongs to another cluster");
         }
-        servedSlots = identity == null ? null : identity.slots();
     }
 
     /** Sends {@code CLUSTER subcommand}. The result is null if that fails. */
@@ -313,41 +303,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         if (reply.hasReport() != (attempt.round() != null)) {
             throw createMismatch(sequence);
         }
-        if (servedSlots == null || attempt.call().request.hasSlot() || attempt.call().finished) {
-            acceptResult(sequence, attempt, reply);
-        } else {
-            confirmSlots(sequence, attempt, reply);
-        }
-    }
-
-    /** A result for a whole cluster covers the slots that its node stated both before the request and after the result. */
-    private void confirmSlots(long sequence, Attempt attempt, RecallReply reply) {
-        RecallReply copy = reply.createCopy();
-        TextCommand check = new TextCommand(core.getNowNanos(), info -> {
-            if (window.findCommand(sequence) == null) {
-                // The connection has closed, and the call is already being retried.
-                return;
-            }
-            List<SlotRange> slots = info == null
-                    ? null
-                    : ClusterIdentity.parseIdentity(info)
-                            .map(ClusterIdentity::slots)
-                            .orElse(null);
-            if (slots != null && !slots.equals(servedSlots)) {
-                servedSlots = slots;
-                firstSequenceOfSlots = window.getNextSequence();
-            }
-            if (slots == null || sequence < firstSequenceOfSlots) {
-                core.onAttemptLost(endAttempt(sequence).call(), node, SLOTS_CHANGED);
-            } else {
-                copy.setServedSlots(slots);
-                acceptResult(sequence, attempt, copy);
-            }
-        });
-        node.getOutput().sendCommand(this, check, "CLUSTER", "INFO");
-    }
-
-    private void acceptResult(long sequence, Attempt attempt, RecallReply reply) {
         if (!reply.hasReport() || !reply.getReportHeader().provisional()) {
             endAttempt(sequence);
             long overtakingNanos = newestServedNanos - attempt.sentNanos();

@@ -152,6 +152,14 @@ public final class Discovery {
         return clusters;
     }
 
+    /** Parses a text such as {@code 0-99,200-299}, which may be empty. */
+    static List<ClusterLayout.SlotRange> parseSlotRanges(String text) {
+        return Stream.of(text.split(","))
+                .filter(range -> !range.isEmpty())
+                .map(Discovery::parseSlotRange)
+                .toList();
+    }
+
     private static ClusterLayout parseCluster(String[] leader, List<String[]> rows) {
         Stream<String[]> followers = rows.stream().filter(row -> row[LEADER_ID_COLUMN].equals(leader[ID_COLUMN]));
         // A node's id is a hash of its cluster's name, and then its number.

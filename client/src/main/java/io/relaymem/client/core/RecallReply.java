@@ -147,6 +147,7 @@ public final class RecallReply {
         offsetShift = source.offsetShift + source.startOffset;
         setByteRange(0, source.getByteCount());
         cursor = source.cursor;
+        servedSlots = source.servedSlots;
         if (!source.namespaces.isEmpty()) {
             namespaces.addAll(source.namespaces);
         }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class RespReplies {
     private static final int BRIEF_MEMORY_FIELD_COUNT = 6;
     private static final int FULL_MEMORY_FIELD_COUNT = 10;
+    private static final int PAGE_REPLY_LENGTH = 3;
     private static final int COUNT_REPLY_LENGTH = 2;
     private static final Map<String, ErrorCode> CODES_BY_NAME =
             Stream.of(ErrorCode.values()).collect(Collectors.toUnmodifiableMap(ErrorCode::name, code -> code));
@@ -81,6 +82,9 @@ final class RespReplies {
         } else {
             reply.wrapBytes(reader.getBytes(), first, reader.readBulkText());
             decodePage(reader);
+            if (elementCount > PAGE_REPLY_LENGTH) {
+                reply.setServedSlots(Discovery.parseSlotRanges(Objects.requireNonNull(reader.readBulkText())));
+            }
         }
         reply.setByteRange(startOffset, reader.getPosition());
         listener.onRecalled(sequence, reply);

@@ -31,6 +31,10 @@ public final class NamespaceListing implements AutoCloseable {
         return index;
     }
 
+    public SlotTable getSlotTable() {
+        return slots;
+    }
+
     public NamespacePage getPage() {
         return page;
     }

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.relaymem.engine.ByteView;
 import io.relaymem.engine.MemoryView;
+import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.reply.Scores;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ final class JsonRecallEncoder implements ReplyFormat.RecallEncoder {
     private static final byte[] INDEX = encodeName('{', "index");
     private static final byte[] COUNT = encodeName(',', "count");
     private static final byte[] CURSOR = encodeName(',', "cursor");
+    private static final byte[] SLOTS = encodeName(',', "slots");
     private static final byte[] MEMORIES = encodeName(',', "memories");
     private static final byte[] NAMESPACES = encodeName(',', "namespaces");
     private static final byte[] ID = encodeName('{', "id");
@@ -35,6 +38,7 @@ final class JsonRecallEncoder implements ReplyFormat.RecallEncoder {
     private final HttpFormat format;
     private final ReplyBuffer buffer;
     private final boolean withVector;
+    private @Nullable String coveredSlots;
     private boolean arrayOpen;
     private int memoryIndex;
 
@@ -42,6 +46,11 @@ final class JsonRecallEncoder implements ReplyFormat.RecallEncoder {
         this.format = format;
         this.buffer = buffer;
         this.withVector = withVector;
+    }
+
+    @Override
+    public void onCoveredSlots(BitSet slots) {
+        coveredSlots = SlotRange.formatSlots(SlotRange.fromBitSet(slots));
     }
 
     @Override
@@ -113,6 +122,10 @@ final class JsonRecallEncoder implements ReplyFormat.RecallEncoder {
 
     private void beginPage(long index, byte @Nullable [] cursor, byte[] arrayName) {
         writeIntegerField(INDEX, index);
+        if (coveredSlots != null) {
+            buffer.write(SLOTS);
+            JsonValues.writeString(buffer, coveredSlots.getBytes(US_ASCII));
+        }
         buffer.write(CURSOR);
         if (cursor == null) {
             JsonValues.writeNull(buffer);

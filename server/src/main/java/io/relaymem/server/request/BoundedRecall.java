@@ -7,6 +7,7 @@ import io.relaymem.engine.RecallSink;
 import io.relaymem.engine.query.SharedWork;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,11 @@ final class BoundedRecall implements RecallSink {
 
     private boolean hasPassed(long timeNanos) {
         return recall.session.scheduler.ports.clock().getAsLong() - timeNanos > 0;
+    }
+
+    @Override
+    public void onCoveredSlots(BitSet slots) {
+        encoder.onCoveredSlots(slots);
     }
 
     @Override

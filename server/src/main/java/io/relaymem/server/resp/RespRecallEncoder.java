@@ -1,16 +1,31 @@
 package io.relaymem.server.resp;
 
 import io.relaymem.engine.MemoryView;
+import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.reply.ReplyFormat;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a recall's result as {@code [index, cursor, [memory, ...]]}, or a count as {@code [index, count]}. */
-record RespRecallEncoder(RespWriter writer, boolean withVector) implements ReplyFormat.RecallEncoder {
+final class RespRecallEncoder implements ReplyFormat.RecallEncoder {
+    private final RespWriter writer;
+    private final boolean withVector;
+    private @Nullable String coveredSlots;
+
+    RespRecallEncoder(RespWriter writer, boolean withVector) {
+        this.writer = writer;
+        this.withVector = withVector;
+    }
+
+    @Override
+    public void onCoveredSlots(BitSet slots) {
+        coveredSlots = SlotRange.formatSlots(SlotRange.fromBitSet(slots));
+    }
 
     @Override
     public void onHeader(long index, byte @Nullable [] cursor, int memoryCount) {
-        writer.writeArrayHeader(3);
+        writer.writeArrayHeader(coveredSlots == null ? 3 : 4);
         writer.writeInteger(index);
         writer.writeBulk(cursor);
         writer.writeArrayHeader(memoryCount);
@@ -39,6 +54,8 @@ record RespRecallEncoder(RespWriter writer, boolean withVector) implements Reply
 
     @Override
     public void finishReply() {
-        // RESP arrays have no terminator.
+        if (coveredSlots != null) {
+            writer.writeStrings(coveredSlots);
+        }
     }
 }
