@@ -177,9 +177,9 @@ def test_recall_that_probes_confirm_includes_the_preceding_write(client, namespa
     plain_commands = []
     execute_command = _node.Node.execute_command
 
-    def record_command(node, arguments, timeout_s):
+    def record_command(node, arguments, timeout_s, **options):
         plain_commands.append(arguments[0])
-        return execute_command(node, arguments, timeout_s)
+        return execute_command(node, arguments, timeout_s, **options)
 
     monkeypatch.setattr(_node.Node, "execute_command", record_command)
 

@@ -140,11 +140,13 @@ test("the other endpoints answer as described", async () => {
   for (const [path, { get, post }] of Object.entries(description.paths)) {
     if (get) {
       assert.equal((await sendRequest(path)).error, undefined);
-    } else if (post.tags[0] === "operator") {
+    } else if (post.tags[0] === "operator" && !post.requestBody?.content["application/octet-stream"]) {
       assert.match((await sendRequest(path, { unknown_field: 1 })).error.message, /unknown (field|key) .unknown_field/);
-      // No parameter is a fraction, so each is refused for its type, and no command runs.
-      for (const name of Object.keys(post.requestBody?.content["application/json"].schema.properties ?? {})) {
-        const { error } = await sendRequest(path, { [name]: 0.5 });
+      // No parameter is a fraction, and no text is an array, so each is refused for its type, and no command runs.
+      for (const [name, { type }] of Object.entries(
+        post.requestBody?.content["application/json"].schema.properties ?? {},
+      )) {
+        const { error } = await sendRequest(path, { [name]: type === "string" ? [] : 0.5 });
         assert.equal(error.code, "INVALID_ARGUMENT");
         assert.match(error.message, new RegExp(name));
         assert.doesNotMatch(error.message, /unknown/);

@@ -20,8 +20,9 @@ class RetryBudget:
         self._lock = threading.Lock()
 
     def record_request(self) -> None:
-        with self._lock:
-            self._token_count = min(self.CAPACITY, self._token_count + self.TOKENS_PER_REQUEST)
+        if self._token_count < self.CAPACITY:
+            with self._lock:
+                self._token_count = min(self.CAPACITY, self._token_count + self.TOKENS_PER_REQUEST)
 
     def try_acquire_token(self) -> bool:
         with self._lock:

@@ -34,6 +34,9 @@ class Cluster(KnownCluster):
         Within a zone, all clients prefer one node, so that their recalls share its barrier rounds. Otherwise the
         recalls of one slot prefer one node, whose CPU caches then hold its data.
         """
+        if is_write and not self.leader.has_failed():
+            self._forwarding_time = math.inf
+            return self.leader
         if is_write and self.forwards_writes():
             self.leader.start_recovery_check()
             followers = [node for node in self.nodes if node is not self.leader]
@@ -48,7 +51,7 @@ class Cluster(KnownCluster):
         return nodes[(nodes.index(previous) + 1 if previous in nodes else slot) % len(nodes)]
 
     def replace_leader(self, leader: Node) -> None:
-        if leader is not self.leader or not leader.has_failed():
+        if leader is not self.leader:
             self._forwarding_time = math.inf
         self.leader = leader
 

@@ -5,7 +5,7 @@ import struct
 import sys
 from array import array
 from base64 import b64encode
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from numbers import Integral, Real
 from typing import Any, SupportsIndex, TypeAlias
 from uuid import UUID
@@ -15,27 +15,16 @@ from ._errors import ErrorCode, RequestError
 
 Arguments: TypeAlias = list[str | bytes | float]
 
-_KEYWORDS = {
-    "text": "TEXT",
-    "vector": "VECTOR",
-    "metadata": "META",
-    "metadata_patch": "METAPATCH",
+_INTEGER_KEYWORDS = {
     "ttl_ms": "TTL",
     "if_version": "IFVERSION",
     "created_at_ms": "CREATEDAT",
     "updated_at_ms": "UPDATEDAT",
     "expires_at_ms": "EXPIRESAT",
     "min_index": "MININDEX",
-    "min_score": "MINSCORE",
     "limit": "LIMIT",
-    "cursor": "CURSOR",
-    "order": "ORDER",
-    "query": "QUERY",
     "k": "K",
-    "where": "FILTER",
 }
-
-_INTEGER_FIELDS = {"ttl_ms", "if_version", "created_at_ms", "updated_at_ms", "expires_at_ms", "min_index", "limit", "k"}
 
 _MAX_EXACT_FLOAT = 2**53
 _PLAIN_TYPES = frozenset({str, bytes, int, float})
@@ -103,30 +92,21 @@ def _convert_argument(argument: object) -> str | bytes | float:
 
 
 def _append_options(arguments: Arguments, fields: Mapping[str, Any]) -> Arguments:
-    for name, value in fields.items():
-        if value is None or name == "id":
-            continue
-        try:
-            if name == "tags":
-                for tag in list_tags(value):
+    try:
+        for name, value in fields.items():
+            if value is None:
+                continue
+            if name in _OPTIONS:
+                keyword, encode_value = _OPTIONS[name]
+                arguments += keyword, encode_value(value) if encode_value else value
+            elif name == "tags":
+                for tag in (value,) if type(value) is str else list_tags(value):
                     arguments += "TAG", tag
-            elif name == "with_all_fields":
-                arguments += ["FULL"] if value else []
-            else:
-                arguments += _KEYWORDS[name], _encode_value(name, value)
-        except _ENCODING_ERRORS as error:
-            raise _create_field_error(name, error) from error
+            elif name == "with_all_fields" and value:
+                arguments.append("FULL")
+    except _ENCODING_ERRORS as error:
+        raise _create_field_error(name, error) from error
     return arguments
-
-
-def _encode_value(name: str, value: Any) -> Any:
-    if name == "vector":
-        return pack_vector(value)
-    if name in _INTEGER_FIELDS:
-        return _convert_integer(value)
-    if name in ("metadata", "metadata_patch", "where"):
-        return format_json(value)
-    return float(value) if name == "min_score" else value
 
 
 def _format_operation(change: Change) -> bytes:
@@ -145,7 +125,7 @@ def _format_field(name: str, value: Any) -> bytes:
         return b'"%b"' % b64encode(pack_vector(value))
     if name == "tags":
         value = list_tags(value)
-    return format_json(_convert_integer(value) if name in _INTEGER_FIELDS else value)
+    return format_json(_convert_integer(value) if name in _INTEGER_KEYWORDS else value)
 
 
 def _convert_integer(value: Any) -> Any:
@@ -173,3 +153,17 @@ def _convert_json_scalar(value: object) -> object:
 _JSON_ENCODER = json.JSONEncoder(
     separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=_convert_json_scalar
 )
+
+_OPTIONS: dict[str, tuple[str, Callable[[Any], Any] | None]] = {
+    "text": ("TEXT", None),
+    "query": ("QUERY", None),
+    "cursor": ("CURSOR", None),
+    "order": ("ORDER", None),
+    "vector": ("VECTOR", pack_vector),
+    "metadata": ("META", format_json),
+    "metadata_patch": ("METAPATCH", format_json),
+    "where": ("FILTER", format_json),
+    "min_score": ("MINSCORE", float),
+    **{name: (keyword, _convert_integer) for name, keyword in _INTEGER_KEYWORDS.items()},
+}
+"""The keyword of each field that has one value, and the function that encodes it."""

@@ -1,5 +1,7 @@
 """Lists the namespaces of all clusters in one order."""
 
+from bisect import bisect_right
+
 from redis.crc import key_slot
 
 from ._coverage import ask_slot_owners
@@ -31,8 +33,9 @@ class NamespaceListing:
             yield from self._fetch_pages(min(self._slots_by_cursor))
             # A cursor is the last name of its page, so no slot has an unread name up to the lowest one.
             boundary = min(self._slots_by_cursor, default=None)
-            names = sorted(name for name in self._buffered_names if boundary is None or name <= boundary)
-            self._buffered_names = [name for name in self._buffered_names if boundary is not None and name > boundary]
+            names = sorted(self._buffered_names)
+            end_index = len(names) if boundary is None else bisect_right(names, boundary)
+            names, self._buffered_names = names[:end_index], names[end_index:]
         return names
 
     def _fetch_pages(self, cursor: str) -> Plan[None]:

@@ -70,7 +70,7 @@ def gather_plans(plans: Iterable[Plan[T]]) -> Plan[list[T]]:
     results: list[T] = []
     iterator = iter(plans)
     while group := list(islice(iterator, MAX_STEP_SIZE)):
-        results += yield from _gather_group(group)
+        results += (yield from _gather_group(group)) if len(group) > 1 else [(yield from group[0])]
     return results
 
 

@@ -81,7 +81,7 @@ class Call:
 
     def record_success(self) -> None:
         self.node.record_success()
-        if self.is_write and not self.is_forwarded:
+        if self.is_write and not self.is_forwarded and self.cluster.leader is not self.node:
             self.cluster.replace_leader(self.node)
 
     def record_failure(self, error: AttemptError) -> bool:

@@ -46,7 +46,8 @@ class Layout:
         return name
 
     def decode_name(self, name: str) -> Labels:
-        labels = name[len(self.prefix) + 1 :].replace("}", "").split(".")[:-1]
+        labels = name[len(self.prefix) + 1 :].replace("}", "").split(".")
+        labels.pop()
         return tuple(map(unquote, labels) if "%" in name else labels)
 
 
@@ -64,12 +65,15 @@ def list_namespaces(layout: Layout, topology: Topology, operation: ListNamespace
     listing = NamespaceListing(topology, layout.encode_name(fixed_labels), page_size)
     namespaces: dict[Labels, None] = {}
     while len(namespaces) < end_index and (names := (yield from listing.fetch_names())):
+        if is_each_name_a_result:
+            namespaces |= dict.fromkeys(map(layout.decode_name, names))
+            continue
         for labels in map(layout.decode_name, names):
-            if is_each_name_a_result or all(_matches_condition(labels, condition) for condition in conditions):
+            if all(_matches_condition(labels, condition) for condition in conditions):
                 namespaces[labels[: operation.max_depth]] = None
                 if len(namespaces) == end_index:
                     break
-    return list(namespaces)[operation.offset :]
+    return list(namespaces)[operation.offset : end_index]
 
 
 def _matches_condition(labels: Labels, condition: MatchCondition) -> bool:

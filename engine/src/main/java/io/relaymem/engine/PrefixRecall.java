@@ -7,6 +7,7 @@ import io.relaymem.api.RequestException;
 import io.relaymem.engine.move.SlotTable;
 import io.relaymem.engine.query.RecentScan;
 import io.relaymem.engine.query.Scan;
+import io.relaymem.engine.query.SearchScan;
 import io.relaymem.engine.query.SharedWork;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
@@ -41,6 +42,7 @@ final class PrefixRecall implements RecallSink {
     private final List<byte[]> names = new ArrayList<>();
     private PrefixRanking.@Nullable Source source;
     private long namespaceCount;
+    private boolean hasSearched;
 
     PrefixRecall(
             RecallExecutor executor,
@@ -108,6 +110,13 @@ final class PrefixRecall implements RecallSink {
     /** Returns the scan for the list of one namespace, which skips what cannot enter the ranking. */
     Scan beginListScan(MemoryStore memories) {
         return Objects.requireNonNull(recentScan).begin(memories, ranking.getMinUpdatedAtMs());
+    }
+
+    /** Normalizes the vector and compiles the filter only for the first namespace. {@code scan} serves no other recall meanwhile. */
+    Scan beginSearchScan(SearchScan scan, RecallRequest.Search search, MemoryStore memories) {
+        boolean isFirst = !hasSearched;
+        hasSearched = true;
+        return isFirst ? scan.begin(search, memories) : scan.restart(search, memories);
     }
 
     /** Returns whether this recall takes over the release of {@code pin}, under which it has received memories. */

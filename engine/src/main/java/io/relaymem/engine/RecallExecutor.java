@@ -231,6 +231,9 @@ final class RecallExecutor {
                             ErrorCode.INVALID_ARGUMENT,
                             "vector has " + search.vector().length + " dimensions, expected " + state.getDimension());
                 }
+                if (sink instanceof PrefixRecall across) {
+                    yield across.beginSearchScan(searchScan, search, memories);
+                }
                 yield search.query() == null
                         ? searchScan.begin(search, memories)
                         : new KeywordScan(search, memories, searchScan, keywordRanking, sink::checkDeadline);

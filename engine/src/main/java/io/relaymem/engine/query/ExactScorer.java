@@ -39,9 +39,14 @@ final class ExactScorer {
             query = new QueryVector(request.vector().length);
         }
         query.setVector(request.vector());
-        topRecords.reset(request.k());
         tags = request.tags();
         filter = RecordFilter.compile(request.filter());
+        resetResults(request);
+    }
+
+    /** Keeps the vector, tags and filter of {@link #begin}. */
+    void resetResults(RecallRequest.Search request) {
+        topRecords.reset(request.k());
         minScore = request.minScore();
         mayRepeat = false;
         isSorted = false;

@@ -67,13 +67,19 @@ public final class SearchScan implements Scan {
     }
 
     public Scan begin(RecallRequest.Search search, MemoryStore store) {
+        scorer.begin(search);
+        return restart(search, store);
+    }
+
+    /** Like {@link #begin}, for a search with the vector, tags and filter of the previous one. */
+    public Scan restart(RecallRequest.Search search, MemoryStore store) {
         request = search;
         memories = store;
         narrowed = null;
         cursor = null;
         shared = null;
         weights = null;
-        scorer.begin(search);
+        scorer.resetResults(search);
         signature = Tags.computeSignature(search.tags());
         maxSlotsPerStep =
                 roundUpToBlock(Math.min(SlotRange.MAX_SLOT_COUNT, MAX_COMPONENTS_PER_STEP / search.vector().length));
