@@ -20,7 +20,7 @@ class RetryBudget:
         self._lock = threading.Lock()
 
     def record_request(self) -> None:
-        if self._token_count < self.CAPACITY:
+        if self._token_count != self.CAPACITY:
             with self._lock:
                 self._token_count = min(self.CAPACITY, self._token_count + self.TOKENS_PER_REQUEST)
 
