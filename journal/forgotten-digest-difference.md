@@ -85,6 +85,16 @@ mismatch, the leader starts the check without waiting to be idle.
 **Tests.** `ApplyThreadsTest.differingNodeIsQuarantinedAlthoughNoTwoEnginesAreIdleAtOneIndex` requires the quarantine within 1 s of simulated time, for the leader and a follower. The invariant
 `EqualDigestSamples` requires equal samples in every run without an injected difference, which checks the sums against all interleavings that the seeds reach.
 
+**On real nodes.** Five processes in `raft` ran `bench --workload steady --rate 100000` (10,700 writes/s) on 12 of 32 AMD EPYC vCPUs. A substituted class made one node drop one write, and a client asked that node for the
+memory every 10 ms. The time from the write's acknowledgement to the first refusal, in eight trials:
+
+| Differing node | Seconds |
+|---|---|
+| A follower | 0.19, 0.20, 0.23, 0.27 |
+| The leader | 0.32, 0.22, 0.05, 0.12 |
+
+That is the 250 ms of the samples plus a check. Trials were several seconds apart, so the 0.9 s between two checks delayed none. Until the refusal, the node answered without the memory.
+
 **Cost.** Two additions for each task, and 16 reads when an idle engine gets work. Not measured apart.
 
 **Remaining.** These samples omit request ids and settings, which the check of each minute still covers, and nodes of release 1da26b19 send none. Recalls before the verdict are served.

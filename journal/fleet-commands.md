@@ -1,0 +1,39 @@
+# The commands that grow and shrink a fleet
+
+**Problem.** A fleet's clusters and slots were fixed for good; copying one under load missed 5,039 memories and brought back 5,120 forgotten ones. The nodes can now [move slots](../docs/slot-moves.md).
+An operator needs commands that plan those moves, may be killed at any point, and work on machines that they cannot log in to. All options below were reasoned, not measured.
+
+## State
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who remembers a move | The source's log. Each command first waits for running moves, then reads the owners from the clusters and rewrites the fleet file. | A plan file: a second authority, which is wrong after a move that another operator, or a killed command, has started. |
+| Who remembers an addition | `cluster-changes.json`, written first | "A cluster without slots is unfinished": then two clusters could not be added before one rebalance. |
+| Order of a removal | Record, check the owners again, unlist, stop, delete | Stop before unlisting: the next run would find an unreachable cluster. |
+| Names | Never reused | Reuse: hints, keys and backups name clusters. |
+| Steps on hosts | One `--command` with an action | An SSH client in the product; or one option for each step. |
+| A host whose `update` or `stop` fails | Reported, and the command continues | Failing: a dead machine would block its own removal. |
+
+## The plan
+
+A slot's weight is its share of the bytes plus its share of the requests, and clusters above their share give their highest slots to those below.
+
+- **One weight or two.** Balancing both separately needs exchanges in both directions, and picks scattered slots. A cluster cannot be source and target at once, and each range lengthens `CLUSTER SLOTS`. With one weight, a
+  cluster that is full but idle can offset one that is empty but busy; the limit of 90% of `max-memory` bounds the harm.
+- **Little data or load.** With pure shares, a fleet with one namespace would give away 16,383 slots, and ten requests would outweigh gigabytes. Each slot counts 64 bytes more, and the requests' total 60,000 more.
+- **A wrong first version.** It let every cluster give. One that had overshot its share by half a slot then passed a few light slots on, so it was both target and source; `BalancePlannerTest` found that with 7 and with 84 clusters.
+  Sources and targets are now fixed first, and a cluster that has reached its share starts no further move.
+- **Requests by slot** are summed over all nodes of all clusters. Right after a move, the slot's last minute is at its old cluster; a sum by cluster would move it back.
+
+## Clients of release 1da26b19
+
+They identify a cluster by its slots, and send no name. Their handshake is distinctive: `CLUSTER INFO` before anything else, then data. Today's clients add `CLIENT SETINFO LIB-NAME`. `OutdatedClientTest` checks
+the detection with the real Java and Python clients. Stopping at `CLUSTER INFO` alone would have counted every discovery and monitoring connection.
+
+## Backups
+
+Comparing the slot tables before and after the whole backup would repeat everything during a long rebalance. Instead each file's header names the slots that its cluster owned at its index, without sealed ones, and the
+command repeats only the clusters whose slots have changed, until the headers partition the slots. A node refuses a snapshot if its ownership changed while that was written. So a restore can check the files alone.
+
+**What stands in the way.** A restored cluster serves its backup's slots at once, before anyone can tell it that some have moved. So the tools refuse a backup whose slots differ from the present ones, although one from
+before the cluster gave slots away holds all that is needed. Accepting it needs a restored node that serves nothing until it has the other clusters' versions.
