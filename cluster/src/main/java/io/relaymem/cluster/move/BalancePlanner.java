@@ -89,6 +89,12 @@ public final class BalancePlanner {
                     planner.listAccounts(account -> account.excess > 0).reversed()) {
                 targets.forEach(target -> planner.giveSlots(source, target));
             }
+            double minWeight = SETTLED_GAP
+                    * planner.accounts.stream()
+                            .mapToDouble(account -> account.share)
+                            .min()
+                            .orElseThrow();
+            planner.slotsByRoute.values().removeIf(slots -> planner.sumWeights(slots) < minWeight);
         }
         return planner.listMoves();
     }

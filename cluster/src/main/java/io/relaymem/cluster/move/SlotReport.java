@@ -60,7 +60,10 @@ public record SlotReport(JsonNode json) {
                         slots,
                         move.path("to").asText(),
                         move.path("phase").asText(),
-                        move.path("copied_bytes").asLong() >> 20,
+                        Math.min(
+                                        move.path("copied_bytes").asLong(),
+                                        move.path("total_bytes").asLong())
+                                >> 20,
                         move.path("total_bytes").asLong() >> 20,
                         move.hasNonNull("problem") ? "; " + move.get("problem").asText() : ""));
     }
