@@ -1,7 +1,7 @@
 # The commands that grow and shrink a fleet
 
 **Problem.** A fleet's clusters and slots were fixed for good; copying one under load missed 5,039 memories and brought back 5,120 forgotten ones. The nodes can now [move slots](../docs/slot-moves.md).
-An operator needs commands that plan those moves, may be killed at any point, and work on machines that they cannot log in to. All options below were reasoned, not measured.
+An operator needs commands that plan those moves, may be killed at any point, and work on machines that they cannot log in to. The rejected options were reasoned, not built.
 
 ## State
 
@@ -24,6 +24,19 @@ A slot's weight is its share of the bytes plus its share of the requests, and cl
 - **A wrong first version.** It let every cluster give. One that had overshot its share by half a slot then passed a few light slots on, so it was both target and source; `BalancePlannerTest` found that with 7 and with 84 clusters.
   Sources and targets are now fixed first, and a cluster that has reached its share starts no further move.
 - **Requests by slot** are summed over all nodes of all clusters. Right after a move, the slot's last minute is at its old cluster; a sum by cluster would move it back.
+
+## Members
+
+Every tool indexed a cluster's nodes by id, and the nodes keep a removed id in their own lists. `cluster.json` now lists only members, and the fleet file keeps the gap as a `removed` entry. Deriving the members from each
+status instead would have cost every query of a remote cluster a 3 s timeout at the removed address. A file that is outdated is a reported problem, so that a rolling restart cannot skip a member. A moved node gets a new id,
+because both machines vote for a moment.
+
+## Under load
+
+Two clusters of three nodes with 300,000 memories ran `bench --workload steady --rate 3000` for 85 s, on 20 shared vCPUs of a busy AMD EPYC machine. Meanwhile the fleet grew to four clusters, was rebalanced twice, with
+the source's leader killed during a copy, and shrank to two. None of 254,500 requests failed, 1.16 million checked answers were right, and the digests were equal. `add-cluster` took 7 s, and removing a cluster with 40 MB 5 s.
+
+The second rebalance moved another 19 MB of 156, in both of two runs, to the clusters that held the killed leader's slots. Its counts of the last minute, which included loading the data, had died with it. Nothing corrects for that yet.
 
 ## Clients of release 1da26b19
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.support.Polling;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -44,6 +46,20 @@ final class Commands {
                 .toArray();
         runWithEnvironment(environment, arguments).requireOutput();
         return LocalCluster.open(directory);
+    }
+
+    /** Runs a command in a new process, and kills that shortly after it has printed a line that starts with {@code expectedLine}. */
+    static void killCommandAt(String expectedLine, Object... arguments) throws IOException {
+        Process process = new ProcessBuilder(buildJavaCommand(arguments))
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        try {
+            assertThat(process.inputReader().lines().anyMatch(line -> line.startsWith(expectedLine)))
+                    .isTrue();
+            Polling.sleepMillis(300);
+        } finally {
+            process.destroyForcibly().onExit().join();
+        }
     }
 
     static List<String> buildJavaCommand(Object... arguments) {

@@ -24,7 +24,6 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -193,21 +192,11 @@ class FleetGrowthTest {
                 cluster.getNode(1).formatRespAddress());
     }
 
-    /** Runs a command in a new process, and kills that shortly after it has printed a line that starts with {@code expectedLine}. */
     private void killCommandAt(String expectedLine, String... arguments) throws IOException {
-        List<String> command = new ArrayList<>(Commands.buildJavaCommand("fleet"));
-        command.addAll(List.of(arguments));
-        command.add("--dir=" + directory);
-        Process process = new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
-        try {
-            assertThat(process.inputReader().lines().anyMatch(line -> line.startsWith(expectedLine)))
-                    .isTrue();
-            Polling.sleepMillis(300);
-        } finally {
-            process.destroyForcibly().onExit().join();
-        }
+        Commands.killCommandAt(
+                expectedLine,
+                Stream.concat(Stream.of("fleet"), Stream.concat(Stream.of(arguments), Stream.of("--dir=" + directory)))
+                        .toArray());
     }
 
     private ProgramResult restoreFirstCluster(String backupName) {

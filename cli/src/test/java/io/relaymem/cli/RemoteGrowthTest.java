@@ -17,6 +17,7 @@ import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
+import io.relaymem.server.config.FleetNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Replaces the only cluster of a fleet with TLS by another. Each host is a loopback address with its own copy of its files. */
+/** Replaces the only cluster of a fleet with TLS by another, and moves a node of that. Each host is a loopback address with its own copy of its files. */
 class RemoteGrowthTest {
     private static final List<String> OLD_HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
     private static final List<String> NEW_HOSTS = List.of("127.0.0.4", "127.0.0.5", "127.0.0.6");
@@ -38,14 +39,16 @@ class RemoteGrowthTest {
             set -e
             host=$(dirname "$0")/machines/$RELAYMEM_HOST
             case $RELAYMEM_ACTION in
-              install)
+              install | join)
                 [ ! -e "$host.broken" ]
                 cp -r "$RELAYMEM_FILES" "$host"
                 sed -i "s#/var/lib/relaymem/##; s#/dev/shm/#$WITNESSES/#" "$host/node.json"
-                "$@" fleet init-node --config "$host/node.json" ;;
-              start) "$@" node --config "$host/node.json" > "$host/log" 2>&1 & echo $! > "$host/pid" ;;
+                [ "$RELAYMEM_ACTION" = join ] || "$@" fleet init-node --config "$host/node.json" ;;
+            esac
+            case $RELAYMEM_ACTION in
+              start | join) "$@" node --config "$host/node.json" > "$host/log" 2>&1 & echo $! > "$host/pid" ;;
               update) cp "$RELAYMEM_FILES/fleet.json" "$host/new.json" && mv "$host/new.json" "$host/fleet.json" ;;
-              stop) kill -9 "$(cat "$host/pid")" && rm "$host/pid" ;;
+              stop) kill -9 "$(cat "$host/pid")" || true; rm -r "$host" ;;
             esac
             """;
 
@@ -91,7 +94,22 @@ class RemoteGrowthTest {
                         .clusters())
                 .extracting(FleetCluster::name)
                 .containsExactly("c2");
-        try (RelaymemClient client = connectClient(NEW_HOSTS.getFirst())) {
+
+        runCommand("cluster", "move-node", "--node=1", "--host=127.0.0.1", command)
+                .requireOutput();
+
+        assertThat(directory.resolve("machines/127.0.0.4")).doesNotExist();
+        assertThat(FleetMap.readFile(directory.resolve("machines/127.0.0.5/fleet.json"))
+                        .clusters()
+                        .getFirst()
+                        .listMembers())
+                .extracting(FleetNode::host)
+                .containsExactly("127.0.0.5", "127.0.0.6", "127.0.0.1");
+        Polling.waitUntil(
+                "three healthy nodes",
+                ClusterFixture.TIMEOUT,
+                () -> runFleet("status").output().matches("(?s).* 3/3 .* 0 with problems.*"));
+        try (RelaymemClient client = connectClient("127.0.0.1")) {
             assertThat(client.get("u1", "m1").map(Memory::text)).contains("likes tea");
         }
     }
@@ -153,8 +171,12 @@ class RemoteGrowthTest {
     }
 
     private ProgramResult runFleet(String command, String... options) {
+        return runCommand("fleet", command, options);
+    }
+
+    private ProgramResult runCommand(String group, String command, String... options) {
         Stream<String> commonArguments = Stream.of(
-                "fleet",
+                group,
                 command,
                 "--fleet=" + directory.resolve("out/fleet.json"),
                 "--token-file=" + directory.resolve("out/security/operator.token"),

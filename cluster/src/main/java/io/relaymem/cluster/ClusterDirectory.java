@@ -3,11 +3,13 @@ package io.relaymem.cluster;
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.admin.NodeIdentity;
+import io.relaymem.cluster.membership.MembershipEditor;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.FileLocks;
 import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.cluster.upgrade.RestartFiles;
 import io.relaymem.server.config.ConfigException;
+import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.config.PathChecks;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -79,6 +82,11 @@ record ClusterDirectory(Path root) {
         return root.resolve("restoring.json");
     }
 
+    /** This file describes the node that a command has begun to add. */
+    Path getAdditionFile() {
+        return root.resolve("adding-node.json");
+    }
+
     Path getNodeDirectory(int nodeId) {
         return root.resolve("node" + nodeId);
     }
@@ -117,7 +125,7 @@ record ClusterDirectory(Path root) {
     }
 
     NodeConfig requireConfig() {
-        return findConfig(readOptions().listNodeIds())
+        return findConfig(readNodeIds())
                 .orElseThrow(() -> new ClusterException("no node in " + root + " has a readable config.json"));
     }
 
@@ -158,10 +166,7 @@ record ClusterDirectory(Path root) {
     /** Deletes the witnesses and the cluster's own files, and the directory if nothing else is in it. */
     void deleteCluster(List<Integer> nodeIds) {
         for (int nodeId : nodeIds) {
-            StorageConfig storage = readStorageConfig(nodeId);
-            deletePath(storage.getWitnessFile());
-            deletePath(ClockAnchorFile.getPath(storage));
-            deleteIfEmpty(storage.witnessDirectory());
+            deleteWitness(nodeId);
         }
         ClusterOptions options = readOptions();
         if (options.fleet() == null && (options.tokens() || options.tls())) {
@@ -171,7 +176,15 @@ record ClusterDirectory(Path root) {
         deletePath(getRestoreMarker());
         deletePath(root.resolve(LOCK_FILE_NAME));
         new RestartFiles(root).listFiles().forEach(ClusterDirectory::deletePath);
+        MembershipEditor.listFiles(getAdditionFile()).forEach(ClusterDirectory::deletePath);
         deleteIfEmpty(root);
+    }
+
+    void deleteWitness(int nodeId) {
+        StorageConfig storage = readStorageConfig(nodeId);
+        deletePath(storage.getWitnessFile());
+        deletePath(ClockAnchorFile.getPath(storage));
+        deleteIfEmpty(storage.witnessDirectory());
     }
 
     boolean hasCluster() {
@@ -213,6 +226,25 @@ record ClusterDirectory(Path root) {
         return JsonFiles.readFile(getManifestFile(), Manifest.class).nodes().stream()
                 .map(node -> node.withDataDir(getDataDirectory(node.id())))
                 .toList();
+    }
+
+    List<Integer> readNodeIds() {
+        return readNodes().stream().map(ClusterNode::id).toList();
+    }
+
+    /** Returns the members, and an entry for each removed id below the highest. */
+    List<FleetNode> readFleetNodes() {
+        List<FleetNode> nodes = new ArrayList<>();
+        for (ClusterNode member : readNodes()) {
+            for (int id = nodes.size() + 1; id < member.id(); id++) {
+                nodes.add(readOptions()
+                        .createNode(id, getDataDirectory(id))
+                        .toFleetNode()
+                        .toRemovedNode());
+            }
+            nodes.add(member.toFleetNode());
+        }
+        return nodes;
     }
 
     void writeNodes(List<ClusterNode> nodes) {

@@ -108,9 +108,7 @@ record FleetDirectory(Path root) {
     }
 
     FleetCluster readCluster(FleetShare share) {
-        List<FleetNode> nodes = getCluster(share.clusterName()).readNodes().stream()
-                .map(ClusterNode::toFleetNode)
-                .toList();
+        List<FleetNode> nodes = getCluster(share.clusterName()).readFleetNodes();
         return new FleetCluster(share.clusterName(), share.slots(), nodes);
     }
 

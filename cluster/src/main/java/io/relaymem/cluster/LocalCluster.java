@@ -126,7 +126,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     }
 
     public List<Integer> getNodeIds() {
-        return options.listNodeIds();
+        return directory.readNodeIds();
     }
 
     /** Reads {@code cluster.json}, which changes when a node starts or is replaced. */
@@ -135,10 +135,11 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     }
 
     public ClusterNode getNode(int nodeId) {
-        if (nodeId < 1 || nodeId > options.nodeCount()) {
-            throw new ClusterException("node must be 1 to " + options.nodeCount() + ", got " + nodeId);
-        }
-        return getNodes().get(nodeId - 1);
+        List<ClusterNode> nodes = getNodes();
+        return nodes.stream().filter(node -> node.id() == nodeId).findFirst().orElseThrow(() -> {
+            String expected = nodes.getLast().id() == nodes.size() ? "1 to " + nodes.size() : "one of " + getNodeIds();
+            return new ClusterException("node must be " + expected + ", got " + nodeId);
+        });
     }
 
     public Path getConfigFile(int nodeId) {
@@ -213,12 +214,12 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     /** Returns the client for the commands that also work on separate machines. */
     public ClusterAdmin createClusterAdmin() {
         NodeConfig config = directory.requireConfig();
-        List<FleetNode> nodes =
-                getNodes().stream().map(ClusterNode::toFleetNode).toList();
+        List<FleetNode> nodes = directory.readFleetNodes();
         return new ClusterAdmin(
                 new FleetCluster(config.clusterName(), config.listSlots(), nodes),
                 config.clusterId().toString(),
-                credentials);
+                credentials,
+                !getNodeIds().equals(options.listNodeIds()));
     }
 
     /** Throws if another cluster answers at the address of a stopped node, where a client would take it for this one. */

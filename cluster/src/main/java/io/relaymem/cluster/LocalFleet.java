@@ -78,9 +78,15 @@ public final class LocalFleet {
             FleetDirectory fleet = FleetDirectory.ofCluster(directory);
             SecurityDirectory security = SecurityDirectory.resolveIn(fleet.root());
             List<FleetCluster> entries = fleet.readMap().clusters();
-            List<String> hosts = cluster.nodes().stream().map(FleetNode::host).toList();
+            // A new cluster has an odd number of nodes, whatever members the lost one had.
+            int nodeCount = cluster.listMembers().size() | 1;
+            List<String> hosts = Stream.generate(cluster::listMembers)
+                    .flatMap(List::stream)
+                    .limit(nodeCount)
+                    .map(FleetNode::host)
+                    .toList();
             options.fleet(new FleetShare(cluster.name(), cluster.slots(), entries.size()))
-                    .nodeCount(cluster.nodes().size())
+                    .nodeCount(nodeCount)
                     .basePort(cluster.getNode(1).respPort() - 1)
                     .hosts(Set.copyOf(hosts).size() == 1 ? hosts.subList(0, 1) : hosts)
                     .tokens(PathChecks.isPresent(security.getTokensFile()))

@@ -3,6 +3,7 @@ package io.relaymem.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.support.JsonFiles;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
@@ -42,7 +43,7 @@ public final class MachineReplacement {
 
         // The tree, unlike the record, still has the file's relative paths.
         ObjectNode content = JsonFiles.readFile(configFile, ObjectNode.class);
-        content.set("nodes", status.required("nodes"));
+        NodeStatus.fromJson(status).copyAddresses(content);
         JsonFiles.replaceFile(configFile.toAbsolutePath(), content);
         return NodeConfigFile.readConfig(configFile).getNode(config.nodeId());
     }

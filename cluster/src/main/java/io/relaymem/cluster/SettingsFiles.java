@@ -10,7 +10,7 @@ import java.nio.file.Path;
 record SettingsFiles(ClusterDirectory directory) {
     void storeMaxMemory(long maxMemoryBytes) {
         directory.runLocked(() -> {
-            for (int nodeId : directory.readOptions().listNodeIds()) {
+            for (int nodeId : directory.readNodeIds()) {
                 updateNodeFile(directory.getConfigFile(nodeId), maxMemoryBytes);
             }
             // Last, so that the next start completes an interrupted update.

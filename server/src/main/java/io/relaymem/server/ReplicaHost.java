@@ -141,8 +141,8 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
         fileMaxMemoryBytes = value;
     }
 
-    /** Returns the applied membership, or the initial one while the node loads. */
-    Membership getMembership() {
+    @Override
+    public Membership getMembership() {
         return membership;
     }
 

@@ -68,6 +68,37 @@ public final class ClusterCommand {
         output.printReport(status.json(), "The cluster version is " + status.getClusterVersion() + ".");
     }
 
+    @Command(
+            name = "add-node",
+            description = "Starts one more node, which becomes a voter once it has caught up.",
+            footer = "After an interruption, the next run completes the same node.")
+    void addNode(@Mixin MembershipOptions cluster, @Mixin NewNodeOptions node, @Mixin ReportOutput output) {
+        cluster.editMembers(output, editor -> node.addNode(editor, null));
+    }
+
+    @Command(
+            name = "remove-node",
+            description =
+                    "Removes a member, also the leader or a dead one, stops it and deletes its files. Safe to repeat.")
+    void removeNode(
+            @Mixin MembershipOptions cluster,
+            @Option(names = "--node", paramLabel = "ID", required = true, description = "The node's id.") int nodeId,
+            @Mixin ReportOutput output) {
+        cluster.editMembers(output, editor -> editor.removeNode(nodeId));
+    }
+
+    @Command(
+            name = "move-node",
+            description = "Adds a node under another id, and removes this one once the new one votes.",
+            footer = "After an interruption, the next run completes the same move.")
+    void moveNode(
+            @Mixin MembershipOptions cluster,
+            @Option(names = "--node", paramLabel = "ID", required = true, description = "The node's id.") int nodeId,
+            @Mixin NewNodeOptions node,
+            @Mixin ReportOutput output) {
+        cluster.editMembers(output, editor -> node.addNode(editor, nodeId));
+    }
+
     @Command(name = "stop-node", description = "Stops one node, which first passes on its leadership and drains.")
     void stopNode(
             @Mixin DirectoryOption directory,

@@ -1,5 +1,6 @@
 package io.relaymem.cli.fleet;
 
+import io.relaymem.cli.option.HostCommandOption;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.fleet.HostsFile;

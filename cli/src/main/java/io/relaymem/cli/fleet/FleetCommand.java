@@ -1,6 +1,7 @@
 package io.relaymem.cli.fleet;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.collect.Iterables;
 import io.relaymem.cli.maintenance.CompactCommand;
 import io.relaymem.cli.option.ClusterCreationOptions;
 import io.relaymem.cli.option.DirectoryOption;
@@ -117,7 +118,7 @@ public final class FleetCommand {
         List<ClusterHealth> clusters = FleetReport.printHealth(location.listAdmins(credentials), output);
         if (clusters.stream().allMatch(cluster -> cluster.statuses().isEmpty())) {
             throw new ClusterException("no node of the fleet reported its status; the first "
-                    + clusters.getFirst().errorsByNodeId().get(1));
+                    + Iterables.getFirst(clusters.getFirst().errorsByNodeId().values(), ""));
         }
         List<String> failedNames = clusters.stream()
                 .filter(health -> health.findLeader().isEmpty())

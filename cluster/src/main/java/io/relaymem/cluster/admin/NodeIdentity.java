@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The node that a command expects at an address. Another node, or another cluster, may have taken that address.
  *
  * @param clusterId null if the command has only a fleet file, which records no id
- * @param slots null if they may have changed
+ * @param slots null if they or the members may have changed
  */
 public record NodeIdentity(
         String clusterName,
@@ -39,7 +39,9 @@ public record NodeIdentity(
             return Optional.of("has the address of a node of another cluster (cluster_id %s, expected %s)"
                     .formatted(status.getClusterId(), clusterId));
         }
-        if (json.path("nodes").size() != nodeCount) {
+        if (slots != null
+                && !status.hasChangedMembership()
+                && json.path("nodes").size() != nodeCount) {
             return Optional.of("reports a cluster of %d nodes, but the file lists %d"
                     .formatted(json.path("nodes").size(), nodeCount));
         }

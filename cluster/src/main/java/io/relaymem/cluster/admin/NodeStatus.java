@@ -1,6 +1,7 @@
 package io.relaymem.cluster.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Owner;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +91,34 @@ public record NodeStatus(
     /** Returns the highest cluster version that the node's build supports. */
     public int getMaxClusterVersion() {
         return json.path("max_cluster_version").asInt(1);
+    }
+
+    /** Returns the ids of the voters and the learners, in order. Release 1da26b19 has no others. */
+    public List<Integer> listMemberIds() {
+        Stream<JsonNode> ids = json.has("membership")
+                ? Stream.of("voters", "learners")
+                        .flatMap(role -> json.get("membership").path(role).valueStream())
+                : json.path("nodes").valueStream().map(node -> node.path("id"));
+        return ids.map(JsonNode::asInt).sorted().toList();
+    }
+
+    public boolean isVoter(int nodeId) {
+        return json.at("/membership/voters").valueStream().anyMatch(id -> id.asInt() == nodeId);
+    }
+
+    /** Returns whether the node knows that its cluster has added or removed a node. */
+    public boolean hasChangedMembership() {
+        int nodeCount = json.path("nodes").size();
+        return json.path("membership_revision").asInt() > 0
+                || json.path("initial_node_count").asInt(nodeCount) != nodeCount;
+    }
+
+    /** Gives {@code config}, the content of a node's file, the addresses that this node knows. */
+    public void copyAddresses(ObjectNode config) {
+        config.set("nodes", json.required("nodes"));
+        if (hasChangedMembership()) {
+            config.set("initial_node_count", json.required("initial_node_count"));
+        }
     }
 
     public String formatPhase() {

@@ -38,10 +38,10 @@ import org.jspecify.annotations.Nullable;
  * Operates one cluster of a fleet through its HTTP ports alone, so its nodes may run on any machine.
  *
  * @param clusterId the id that its nodes must report; if it is null, the one that a majority of them report
- * @param hasMovableSlots whether its nodes may report other slots than those of {@code cluster}, as a loading node does after a move
+ * @param mayHaveChanged whether its nodes may report other slots or members than {@code cluster} has, as a loading node does after a change
  */
 public record ClusterAdmin(
-        FleetCluster cluster, @Nullable String clusterId, Credentials credentials, boolean hasMovableSlots)
+        FleetCluster cluster, @Nullable String clusterId, Credentials credentials, boolean mayHaveChanged)
         implements MigrationTarget {
     /** Long enough for a second attempt after a node was paused during the first. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(45);
@@ -74,14 +74,15 @@ public record ClusterAdmin(
                         node.path("resp_port").asInt(),
                         node.path("http_port").asInt(),
                         node.path("peer_port").asInt(),
-                        null))
+                        null,
+                        !status.listMemberIds().contains(node.path("id").asInt())))
                 .toList();
         List<SlotRange> slots = SlotRange.parseSlots(json.path("slots").asText(SlotRange.ALL.toString()));
         return new ClusterAdmin(
                 new FleetCluster(json.path("cluster").asText(), slots, nodes),
                 status.getClusterId(),
                 credentials,
-                json.path("has_moved_slots").asBoolean());
+                json.path("has_moved_slots").asBoolean() || status.hasChangedMembership());
     }
 
     public static List<ClusterHealth> queryFleetHealth(List<ClusterAdmin> clusters) {
@@ -92,10 +93,18 @@ public record ClusterAdmin(
         return cluster.name();
     }
 
+    /** Returns a client of the other nodes only. */
+    public ClusterAdmin withoutNode(int nodeId) {
+        return nodeId > cluster.nodes().size()
+                ? this
+                : new ClusterAdmin(
+                        cluster.withNode(cluster.getNode(nodeId).toRemovedNode()), clusterId, credentials, true);
+    }
+
     public ClusterHealth queryHealth() {
         Map<Integer, String> errorsByNodeId = new ConcurrentHashMap<>();
         List<Optional<NodeStatus>> replies = ParallelTasks.mapAll(
-                cluster.nodes(),
+                cluster.listMembers(),
                 cluster.nodes().size(),
                 node -> queryNode(node, error -> errorsByNodeId.put(node.id(), error)));
         List<NodeStatus> statuses = replies.stream().flatMap(Optional::stream).toList();
@@ -187,7 +196,7 @@ public record ClusterAdmin(
         Supplier<String> expectedId =
                 Suppliers.memoize(() -> clusterId != null ? clusterId : requireClusterId(queryHealth()));
         Map<String, StorageClient> clients = new LinkedHashMap<>();
-        cluster.nodes()
+        cluster.listMembers()
                 .forEach(node -> clients.put(
                         getName() + " node " + node.id(),
                         new StorageClient(createClient(node.id(), expectedId), false)));
@@ -227,8 +236,7 @@ public record ClusterAdmin(
     private ClusterHealth queryAnsweringCluster() {
         ClusterHealth health = queryHealth();
         if (health.statuses().isEmpty()) {
-            throw new ClusterException(
-                    "no node answers; node 1 " + health.errorsByNodeId().get(1));
+            throw new ClusterException("no node answers; " + health.describeFirstError());
         }
         return health;
     }
@@ -239,7 +247,7 @@ public record ClusterAdmin(
         return Optional.ofNullable(clusterId)
                 .or(() -> reportedIds.stream()
                         .filter(id -> Collections.frequency(reportedIds, id)
-                                > cluster.nodes().size() / 2)
+                                > cluster.listMembers().size() / 2)
                         .findFirst());
     }
 
@@ -256,7 +264,7 @@ public record ClusterAdmin(
         return new NodeIdentity(
                 cluster.name(),
                 expectedId,
-                hasMovableSlots ? null : cluster.slots(),
+                mayHaveChanged ? null : cluster.slots(),
                 nodeId,
                 cluster.nodes().size());
     }

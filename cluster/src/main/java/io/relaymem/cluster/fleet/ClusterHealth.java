@@ -7,7 +7,9 @@ import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.zone.ZoneHealth;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.server.config.FleetCluster;
+import io.relaymem.server.config.FleetNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,8 +52,8 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
     public Optional<Integer> findToleratedFailureCount() {
         int majority = computeMajority();
         return findLeader()
-                .map(_ ->
-                        Math.max(0, cluster.nodes().size() - listNodeProblems().size() - majority));
+                .map(_ -> Math.max(
+                        0, cluster.listMembers().size() - listNodeProblems().size() - majority));
     }
 
     /** A node that lags or loads still reports an earlier version. */
@@ -64,8 +66,14 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
         return statuses.stream().map(NodeStatus::getBuild).distinct().sorted().toList();
     }
 
+    /** Requires that a node gave no status. */
+    public String describeFirstError() {
+        int nodeId = Collections.min(errorsByNodeId.keySet());
+        return "node " + nodeId + " " + errorsByNodeId.get(nodeId);
+    }
+
     public int computeMajority() {
-        return cluster.nodes().size() / 2 + 1;
+        return cluster.listMembers().size() / 2 + 1;
     }
 
     /** Returns whether the nodes that answered form a quorum once all others are present, even with empty disks. */
@@ -111,6 +119,14 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
                     .ifPresent(problems::add);
         }
         problems.addAll(listNodeProblems());
+        List<Integer> listedIds =
+                cluster.listMembers().stream().map(FleetNode::id).toList();
+        findLeader()
+                .filter(leader ->
+                        leader.hasChangedMembership() && !leader.listMemberIds().equals(listedIds))
+                .ifPresent(leader -> problems.add(
+                        "the members are %s, but the files list %s; repeat an interrupted command, or use the current fleet file"
+                                .formatted(leader.listMemberIds(), listedIds)));
         NodeStatus.findOriginConflict(statuses).ifPresent(problems::add);
         return problems;
     }
@@ -124,7 +140,7 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
         VIEW_FIELDS.forEach(field -> json.set(field, view.get(field)));
         json.put("leader", findLeader().map(NodeStatus::node).orElse(null))
                 .put("lag", findLag().orElse(null))
-                .put("node_count", cluster.nodes().size())
+                .put("node_count", cluster.listMembers().size())
                 .put(
                         "serving_node_count",
                         statuses.stream().filter(NodeStatus::servesRecalls).count())

@@ -90,7 +90,7 @@ public record DeploymentDirectory(Path fleetFile) {
                     return;
                 }
                 map.clusters().stream()
-                        .flatMap(cluster -> cluster.nodes().stream())
+                        .flatMap(cluster -> cluster.listMembers().stream())
                         .map(node -> getHostDirectory(node.host()))
                         .filter(Files::isDirectory)
                         .forEach(host -> JsonFiles.replaceFile(host.resolve(FleetConfigurator.FLEET_FILE), map));

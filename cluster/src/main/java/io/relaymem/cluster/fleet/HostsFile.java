@@ -58,7 +58,7 @@ public final class HostsFile {
         return hosts;
     }
 
-    private static Host parseHost(List<String> columns) {
+    static Host parseHost(List<String> columns) {
         String name = columns.getFirst().toLowerCase(Locale.ROOT);
         // A second IP address is a second host, although it would be a valid name of a zone.
         if (columns.size() > 2 || (columns.size() == 2 && InetAddresses.isInetAddress(columns.getLast()))) {
@@ -107,7 +107,7 @@ public final class HostsFile {
 
     /** Returns the zone of each node of {@code cluster}, or throws if {@code hosts} lacks one. */
     public static Map<Integer, String> findZones(List<Host> hosts, FleetCluster cluster) {
-        return cluster.nodes().stream()
+        return cluster.listMembers().stream()
                 .collect(Collectors.toMap(
                         FleetNode::id,
                         node -> hosts.stream()

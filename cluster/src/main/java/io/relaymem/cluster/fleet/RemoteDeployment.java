@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -37,9 +38,10 @@ public record RemoteDeployment(
         implements FleetDeployment {
     private static final int CONCURRENCY = 20;
 
-    private enum Action {
+    enum Action {
         INSTALL("install the directory %s as /etc/relaymem, and run `relaymem fleet init-node`"),
         START("once all are installed, start the node of %s"),
+        JOIN("install the directory %s as /etc/relaymem, and start the node without `init-node`"),
         UPDATE("copy %s/fleet.json to /etc/relaymem"),
         STOP("stop the node of %s, and delete its data");
 
@@ -47,6 +49,10 @@ public record RemoteDeployment(
 
         Action(String instruction) {
             this.instruction = instruction;
+        }
+
+        String getLabel() {
+            return name().toLowerCase(Locale.ROOT);
         }
     }
 
@@ -69,7 +75,8 @@ public record RemoteDeployment(
     public void startCluster(String name) {
         FleetMap map = FleetMap.readFile(getFleetFile());
         FleetCluster cluster = map.findCluster(name).orElseGet(() -> writeCluster(name, map));
-        List<String> hostNames = cluster.nodes().stream().map(FleetNode::host).toList();
+        List<String> hostNames =
+                cluster.listMembers().stream().map(FleetNode::host).toList();
         if (!Set.copyOf(hostNames).equals(newHosts.stream().map(Host::name).collect(Collectors.toSet()))) {
             throw new ClusterException(
                     "the addition of %s on %s is incomplete; repeat it with those hosts, or run `relaymem fleet remove-cluster %s`"
@@ -77,7 +84,7 @@ public record RemoteDeployment(
         }
         // init-node refuses a disk that it has formatted, and any disk once a node of the cluster runs.
         Path marker = Path.of("installed");
-        List<FleetNode> uninstalled = cluster.nodes().stream()
+        List<FleetNode> uninstalled = cluster.listMembers().stream()
                 .filter(node -> !PathChecks.isPresent(
                         directory.getHostDirectory(node.host()).resolve(marker)))
                 .toList();
@@ -92,19 +99,46 @@ public record RemoteDeployment(
 
     @Override
     public void distributeMap() {
-        runAction(Action.UPDATE, FleetMap.readFile(getFleetFile()).clusters(), _ -> true, _ -> {});
+        List<FleetCluster> clusters = FleetMap.readFile(getFleetFile()).clusters();
+        Set<FleetNode> updatedNodes = ConcurrentHashMap.newKeySet();
+        try {
+            runAction(Action.UPDATE, clusters, _ -> true, updatedNodes::add);
+        } catch (ClusterException e) {
+            // A dead host must not block its own removal. An outdated file costs only redirects.
+            progress.accept("%s; copy %s to these hosts later: %s"
+                    .formatted(
+                            e.getMessage(),
+                            getFleetFile(),
+                            clusters.stream()
+                                    .flatMap(cluster -> cluster.listMembers().stream())
+                                    .filter(node -> !updatedNodes.contains(node))
+                                    .map(FleetNode::host)
+                                    .collect(Collectors.joining(", "))));
+        }
     }
 
     @Override
     public void destroyCluster(FleetCluster cluster) {
-        runAction(Action.STOP, List.of(cluster), _ -> true, _ -> {});
-        cluster.nodes().forEach(node -> directory.deleteHost(node.host()));
+        ParallelTasks.runAll(cluster.listMembers(), CONCURRENCY, node -> stopNode(cluster.name(), node));
+        cluster.listMembers().forEach(node -> directory.deleteHost(node.host()));
+    }
+
+    /** A failure is only reported, because the machine may be dead. */
+    void stopNode(String clusterName, FleetNode node) {
+        try {
+            runAction(Action.STOP, clusterName, node);
+        } catch (ClusterException e) {
+            progress.accept(e.getMessage() + "; stop that node and delete its data later");
+        }
     }
 
     private FleetCluster writeCluster(String name, FleetMap map) {
         FleetCluster cluster = FleetConfigurator.fromConfig(
-                        directory.readConfig(
-                                map.clusters().getFirst().getNode(1).host()),
+                        directory.readConfig(map.clusters()
+                                .getFirst()
+                                .listMembers()
+                                .getFirst()
+                                .host()),
                         newHosts.size())
                 .writeAddedCluster(name, newHosts, map, getFleetFile().resolveSibling(""));
         updateMap(current -> current.withAddedCluster(cluster));
@@ -117,31 +151,33 @@ public record RemoteDeployment(
             List<FleetCluster> clusters,
             Predicate<FleetNode> isSelected,
             Consumer<FleetNode> onSuccess) {
-        List<Map.Entry<String, FleetNode>> nodes = clusters.stream()
-                .flatMap(cluster ->
-                        cluster.nodes().stream().filter(isSelected).map(node -> Map.entry(cluster.name(), node)))
-                .toList();
-        NodeShellCommand shellCommand = command;
-        if (shellCommand == null) {
+        if (command == null) {
             String names = clusters.size() == 1 ? clusters.getFirst().name() : "the fleet";
             progress.accept("On each HOST of %s: %s"
                     .formatted(names, action.instruction.formatted(directory.getHostDirectory("HOST"))));
             return;
         }
-        String actionName = action.name().toLowerCase(Locale.ROOT);
-        progress.accept("Running the action '%s' for %d hosts".formatted(actionName, nodes.size()));
+        List<Map.Entry<String, FleetNode>> nodes = clusters.stream()
+                .flatMap(cluster ->
+                        cluster.listMembers().stream().filter(isSelected).map(node -> Map.entry(cluster.name(), node)))
+                .toList();
+        progress.accept("Running the action '%s' for %d hosts".formatted(action.getLabel(), nodes.size()));
         ParallelTasks.runAll(nodes, CONCURRENCY, entry -> {
-            FleetNode node = entry.getValue();
-            shellCommand.runForNode(
-                    entry.getKey(),
+            runAction(action, entry.getKey(), entry.getValue());
+            onSuccess.accept(entry.getValue());
+        });
+    }
+
+    void runAction(Action action, String clusterName, FleetNode node) {
+        Path files = directory.getHostDirectory(node.host());
+        if (command == null) {
+            progress.accept("On %s: %s".formatted(node.host(), action.instruction.formatted(files)));
+        } else {
+            command.runForNode(
+                    clusterName,
                     node.id(),
                     node.host(),
-                    Map.of(
-                            "RELAYMEM_ACTION",
-                            actionName,
-                            "RELAYMEM_FILES",
-                            directory.getHostDirectory(node.host()).toString()));
-            onSuccess.accept(node);
-        });
+                    Map.of("RELAYMEM_ACTION", action.getLabel(), "RELAYMEM_FILES", files.toString()));
+        }
     }
 }

@@ -58,13 +58,21 @@ public final class SlotMover {
         requireClusterVersion(clusters);
     }
 
+    /** Raises the version of the fleet file, so that it can record moved slots and removed nodes. */
+    public static void allowChanges(FleetDeployment deployment) {
+        if (!FleetMap.readFile(deployment.getFleetFile()).hasMovableSlots()) {
+            requireClusterVersion(deployment.listAdmins());
+            deployment.updateMap(FleetMap::withMovableSlots);
+        }
+    }
+
     /** Nodes of the previous release refuse a fleet file that has changed. */
     static void requireClusterVersion(List<ClusterAdmin> clusters) {
         for (ClusterHealth health : ClusterAdmin.queryFleetHealth(clusters)) {
             String name = health.cluster().name();
             if (health.statuses().isEmpty()) {
-                throw new ClusterException("cluster %s does not answer; node 1 %s"
-                        .formatted(name, health.errorsByNodeId().get(1)));
+                throw new ClusterException(
+                        "cluster %s does not answer; %s".formatted(name, health.describeFirstError()));
             }
             if (health.findClusterVersion().orElseThrow() < 2) {
                 throw new ClusterException(

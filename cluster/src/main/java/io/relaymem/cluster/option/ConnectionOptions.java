@@ -51,7 +51,7 @@ public final class ConnectionOptions {
             LocalFleet.findFleet(fleetFile, credentials.readCredentials())
                     .ifPresent(fleet -> fleet.getClusters().forEach(LocalCluster::requireOwnAddresses));
             return FleetMap.readFile(fleetFile).clusters().stream()
-                    .flatMap(cluster -> cluster.nodes().stream())
+                    .flatMap(cluster -> cluster.listMembers().stream())
                     .map(node -> node.host() + ":" + node.respPort())
                     .toArray(String[]::new);
         }

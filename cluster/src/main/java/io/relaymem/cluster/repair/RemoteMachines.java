@@ -40,7 +40,7 @@ public final class RemoteMachines implements Machines {
         directory = new DeploymentDirectory(fleetFile);
         unusedHosts = new ArrayList<>(spareHosts);
         for (ClusterHealth health : healths) {
-            for (FleetNode node : health.cluster().nodes()) {
+            for (FleetNode node : health.cluster().listMembers()) {
                 String latestHost =
                         findLatestAddress(health, node.id()).path("host").asText();
                 unusedHosts.removeIf(

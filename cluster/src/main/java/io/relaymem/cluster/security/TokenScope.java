@@ -81,7 +81,7 @@ public record TokenScope(List<Member> nodes, Credentials credentials, boolean li
     }
 
     private static Stream<Member> listRemoteMembers(FleetCluster cluster) {
-        return cluster.nodes().stream()
+        return cluster.listMembers().stream()
                 .map(node -> new Member(cluster.name(), node.id(), node.host(), node.httpPort(), null));
     }
 

@@ -1,5 +1,6 @@
 package io.relaymem.cluster.zone;
 
+import com.google.common.collect.Iterables;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.admin.NodeStatus;
@@ -166,7 +167,8 @@ public final class FleetZones {
                 .collect(Collectors.toCollection(TreeSet::new));
         if (reports.isEmpty()) {
             throw new ClusterException("no node reported its status; the first "
-                    + members.getFirst().state.health().errorsByNodeId().get(1));
+                    + Iterables.getFirst(
+                            members.getFirst().state.health().errorsByNodeId().values(), ""));
         }
         if (!knownZones.contains(zone) && !drainedZones.contains(zone)) {
             throw new ClusterException(

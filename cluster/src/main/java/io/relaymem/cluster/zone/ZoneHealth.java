@@ -36,7 +36,7 @@ public record ZoneHealth(ClusterHealth health, Zones zones) {
     /** Returns whether a majority would remain if all {@code lostZones} failed now. */
     boolean toleratesLossOf(Collection<String> lostZones) {
         return listHealthyNodesOutside(lostZones).size()
-                > health.cluster().nodes().size() / 2;
+                > health.cluster().listMembers().size() / 2;
     }
 
     /** Returns the zones whose failure would now stop the cluster. */

@@ -1,8 +1,10 @@
 package io.relaymem.server.config;
 
 import io.relaymem.consensus.config.ReplicaConfig;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One cluster in a fleet file.
@@ -28,5 +30,19 @@ public record FleetCluster(String name, List<SlotRange> slots, List<FleetNode> n
 
     public FleetNode getNode(int id) {
         return nodes.get(id - 1);
+    }
+
+    public List<FleetNode> listMembers() {
+        return nodes.stream().filter(node -> !node.removed()).toList();
+    }
+
+    /** Returns this cluster with {@code node} instead of the one with its id, or as the next one. */
+    public FleetCluster withNode(FleetNode node) {
+        return new FleetCluster(
+                name,
+                slots,
+                Stream.concat(nodes.stream().filter(other -> other.id() != node.id()), Stream.of(node))
+                        .sorted(Comparator.comparingInt(FleetNode::id))
+                        .toList());
     }
 }

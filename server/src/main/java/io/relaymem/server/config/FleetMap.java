@@ -119,7 +119,7 @@ public record FleetMap(@Nullable Integer version, List<FleetCluster> clusters) {
             if (!names.add(cluster.name())) {
                 throw new ConfigException("two clusters have the name \"" + cluster.name() + "\"");
             }
-            for (FleetNode node : cluster.nodes()) {
+            for (FleetNode node : cluster.listMembers()) {
                 String nodeName = "node " + node.id() + " of " + cluster.name();
                 for (int port : List.of(node.respPort(), node.httpPort(), node.peerPort())) {
                     String address = node.host() + ":" + port;

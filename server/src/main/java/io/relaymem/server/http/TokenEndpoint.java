@@ -61,7 +61,11 @@ final class TokenEndpoint {
                 .put("cluster", config.clusterName())
                 .put("node", config.nodeId())
                 .put("fleet_member", config.fleet() != null);
-        StatusJson.putAddresses(result.putArray("nodes"), config.nodes());
+        StatusJson.putAddresses(
+                result.putArray("nodes"),
+                config.nodes().stream()
+                        .filter(node -> statusSource.getMembership().isMember(node.id()))
+                        .toList());
         exchange.sendJson(200, result.toString());
     }
 

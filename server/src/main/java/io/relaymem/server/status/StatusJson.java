@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.consensus.view.RestoreStatus;
@@ -66,6 +67,9 @@ public final class StatusJson {
         putRecovery(status.putObject("recovery"), report);
         putRestore(status, report.progress().restore());
         putAddresses(status.putArray("nodes"), report.config().nodes());
+        putMembership(status.putObject("membership"), report.progress().membership());
+        status.put("membership_revision", report.progress().membership().revision())
+                .put("initial_node_count", report.config().countInitialNodes());
         zones.putFields(status, report.config().nodeId());
         ArrayNode peers = status.putArray("peers");
         for (ReplicaProgress.Peer peer : report.progress().peers()) {
@@ -143,6 +147,12 @@ public final class StatusJson {
                     .put("peer_port", node.peerPort())
                     .put("generation", node.generation());
         }
+    }
+
+    private static void putMembership(ObjectNode target, Membership membership) {
+        membership.listVoters().forEach(target.putArray("voters")::add);
+        membership.listLearners().forEach(target.putArray("learners")::add);
+        target.putArray("excluded");
     }
 
     private static void putRestore(ObjectNode status, @Nullable RestoreStatus restore) {

@@ -1,6 +1,7 @@
 package io.relaymem.server.status;
 
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.consensus.view.Membership;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.move.SlotService;
 import io.relaymem.server.usage.UsageService;
@@ -19,6 +20,9 @@ public interface StatusSource {
     UUID getRestoreSourceId();
 
     ZoneStore getZoneStore();
+
+    /** Returns the applied membership, or the initial one while the node loads. */
+    Membership getMembership();
 
     UsageService getUsageService();
 

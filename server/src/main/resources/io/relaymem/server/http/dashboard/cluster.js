@@ -75,9 +75,11 @@ function renderNodes(status) {
     lag_entries: status.lag_entries,
   };
   const reports = [self, ...status.peers].filter((report) => report.reachable);
-  const rows = status.nodes.map((node) =>
+  const { voters, learners } = status.membership;
+  const members = status.nodes.filter((node) => voters.includes(node.id) || learners.includes(node.id));
+  const rows = members.map((node) =>
     createRow(
-      node.id === status.node ? `${node.id} (this node)` : `${node.id}`,
+      `${node.id}${node.id === status.node ? " (this node)" : ""}${learners.includes(node.id) ? " (learner)" : ""}`,
       `${node.host}:${node.http_port}${node.generation > 0 ? ` (generation ${node.generation})` : ""}`,
       ...createReportCells(
         reports.find((report) => report.id === node.id),
