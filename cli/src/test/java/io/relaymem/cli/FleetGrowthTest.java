@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.collect.ObjectArrays;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.JavaClientLoad;
@@ -15,11 +16,14 @@ import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
+import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.SlotRange;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +61,8 @@ class FleetGrowthTest {
         startFleet("--tokens", "--zones=a,b,c");
         Commands.runCommand("quota", "set", "--dir", directory, "--prefix=limited/", "--max-bytes=1k")
                 .requireOutput();
+        Commands.runCommand("quota", "set", "--dir", directory, "--prefix=u", "--max-total-bytes=1g")
+                .requireOutput();
         try (JavaClientLoad load = new JavaClientLoad(LocalCluster.open(directory.resolve("c1")))) {
             killCommandAt("Adding cluster c2", "add-cluster");
             JsonNode added = runFleet("add-cluster", "--json").requireJson().get("clusters");
@@ -76,6 +82,7 @@ class FleetGrowthTest {
             runFleet("rebalance").requireOutput();
             load.waitForWrites();
             assertFileListsTheOwners();
+            assertTotalsFollowTheSlots();
             assertThat(runFleet("slots", "--json").requireJson().findValues("bytes"))
                     .allMatch(bytes -> bytes.asLong() > NAMESPACE_COUNT * TEXT.length() / 3);
             runFleet("move-slots", "--slots=0-99, 16383", "--to=c2").requireOutput();
@@ -110,8 +117,7 @@ class FleetGrowthTest {
         runFleet("backup", "--output=" + root.resolve("during")).requireOutput();
         assertThat(runFleet("abort-moves", "--json").requireJson().findValuesAsText("slots"))
                 .containsExactly("4096-16383", "0-4095");
-        runFleet("move-slots", "--slots=4096-8191", "--to=c2").requireOutput();
-        runFleet("backup", "--output=" + root.resolve("after")).requireOutput();
+        assertThat(moveSlotsDuringBackup("after")).contains("two files hold the slots 4096-8191");
 
         LocalCluster.open(directory.resolve("c1")).destroy();
         Commands.assertOneLineError(
@@ -168,6 +174,39 @@ class FleetGrowthTest {
             Commands.assertOneLineError(
                     runFleet("move-slots", "--slots=16383", "--to=c2"), "1da26b19 are connected from 127.0.0.1");
             runFleet("move-slots", "--slots=16383", "--to=c2", "--force").requireOutput();
+        }
+    }
+
+    /** Moves slots from c1 to c2 between the backups of the two, and returns the backup's output. */
+    private String moveSlotsDuringBackup(String backupName) {
+        StringWriter output = new StringWriter() {
+            @Override
+            public void flush() {
+                if (toString().lines().count() == 1) {
+                    runFleet("move-slots", "--slots=4096-8191", "--to=c2").requireOutput();
+                }
+            }
+        };
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(output, true))
+                .execute("fleet", "backup", "--dir=" + directory, "--output=" + root.resolve(backupName));
+        assertThat(exitCode).isZero();
+        return output.toString();
+    }
+
+    private void assertTotalsFollowTheSlots() {
+        for (ClusterAdmin cluster : LocalFleet.open(directory).listAdmins()) {
+            JsonNode usage = cluster.postCommand(
+                    "/v1/usage",
+                    JsonNodeFactory.instance.objectNode().put("prefix", "u").put("limit", 1_000));
+
+            assertThat(cluster.fetchJson("/v1/quotas")
+                            .at("/quotas/1/total_bytes")
+                            .asLong())
+                    .isPositive()
+                    .isEqualTo(usage.findValues("bytes").stream()
+                            .mapToLong(JsonNode::asLong)
+                            .sum());
         }
     }
 

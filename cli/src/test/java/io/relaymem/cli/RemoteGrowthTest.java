@@ -99,6 +99,12 @@ class RemoteGrowthTest {
                 .requireOutput();
 
         assertThat(directory.resolve("machines/127.0.0.4")).doesNotExist();
+        for (String host : List.of("127.0.0.1", "127.0.0.5")) {
+            Commands.assertOneLineError(
+                    Commands.runCommand(
+                            "fleet", "init-node", "--config", directory.resolve("machines", host, "node.json")),
+                    "the members of cluster c2 have changed");
+        }
         assertThat(FleetMap.readFile(directory.resolve("machines/127.0.0.5/fleet.json"))
                         .clusters()
                         .getFirst()

@@ -14,13 +14,11 @@ import io.relaymem.server.config.FleetMembership;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.PathChecks;
-import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.security.NodeRestorer;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.WitnessDirectory;
 import io.relaymem.storage.file.LocalDisk;
 import io.relaymem.storage.snapshot.BackupFile;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +35,7 @@ public final class NodeInitializer {
      * node of its cluster is running.
      */
     public static void formatNode(NodeConfig config, @Nullable BackupFile backup) {
+        requireInitialMembers(config);
         WitnessDirectory.requireVolatile(config.witnessDir());
         ParallelTasks.runAll(config.nodes(), config.nodes().size(), node -> {
             if (isRunning(node)) {
@@ -54,22 +53,37 @@ public final class NodeInitializer {
         if (backup == null) {
             NodeStorage.formatDirectory(new LocalDisk(), config.toStorageConfig(), hardState, _ -> {});
         } else {
-            new RestoreTarget(config.clusterName(), findCurrentSlots(config)).requireOwnBackup(backup);
+            new RestoreTarget(
+                            config.clusterName(),
+                            findChangedEntry(config).map(FleetCluster::slots).orElse(config.listSlots()))
+                    .requireOwnBackup(backup);
             backup.readHeader().requireDimension(config.settings().dimension());
             NodeRestorer.restoreBackup(config.toStorageConfig(), hardState, backup);
         }
     }
 
-    /** Once slots have moved, only the fleet file tells which ones the cluster must have. */
-    private static List<SlotRange> findCurrentSlots(NodeConfig config) {
+    /** A formatted disk makes all of {@code nodes} voters, whatever the members have become since the file was written. */
+    private static void requireInitialMembers(NodeConfig config) {
+        int nodeCount = config.nodes().size();
+        if (config.countInitialNodes() != nodeCount
+                || findChangedEntry(config)
+                        .filter(entry -> entry.nodes().size() != nodeCount
+                                || entry.listMembers().size() != nodeCount)
+                        .isPresent()) {
+            throw new ClusterException(
+                    "the members of cluster %s have changed. Start an added node without init-node. For a restore, number the members from 1 in each node.json and in fleet.json, and omit initial_node_count"
+                            .formatted(config.clusterName()));
+        }
+    }
+
+    /** Returns the cluster's entry if the fleet has changed, so that only its file has the current slots and members. */
+    private static Optional<FleetCluster> findChangedEntry(NodeConfig config) {
         return Optional.ofNullable(config.fleet())
                 .map(FleetMembership::file)
                 .filter(PathChecks::isPresent)
                 .map(FleetMap::readFile)
                 .filter(FleetMap::hasMovableSlots)
-                .flatMap(map -> map.findCluster(config.clusterName()))
-                .map(FleetCluster::slots)
-                .orElse(config.listSlots());
+                .flatMap(map -> map.findCluster(config.clusterName()));
     }
 
     /** A mark spreads to all peers, so one above the cluster's version would finalize its upgrade. */

@@ -170,8 +170,11 @@ public final class MembershipEditor {
                         && health.statuses().stream()
                                 .filter(NodeStatus::servesRecalls)
                                 .allMatch(status -> status.isVoter(nodeId));
-        for (ClusterHealth health;
-                !isPromoted.test(health = machines.openAdmin().pollHealth(PROGRESS_INTERVAL, isPromoted)); ) {
+        while (true) {
+            ClusterHealth health = machines.openAdmin().pollHealth(PROGRESS_INTERVAL, isPromoted);
+            if (isPromoted.test(health)) {
+                break;
+            }
             String state = health.findStatus(nodeId)
                     .map(status -> "is catching up, at index %d, with %d MiB downloaded"
                             .formatted(

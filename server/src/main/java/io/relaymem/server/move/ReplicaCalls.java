@@ -1,8 +1,6 @@
 package io.relaymem.server.move;
 
 import io.relaymem.api.Futures;
-import io.relaymem.api.RecallRequest;
-import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.engine.move.EntryPosition;
 import io.relaymem.engine.move.MoveCommand;
@@ -11,10 +9,10 @@ import io.relaymem.engine.move.MoveStatus;
 import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.SlotRange;
+import io.relaymem.server.request.ClusterBarrier;
 import io.relaymem.server.request.Refusals;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 
 /** Blocking calls of the replica, for the threads of operators' requests. They throw {@link io.relaymem.api.RequestException}. */
 record ReplicaCalls(SlotService service) {
@@ -22,8 +20,8 @@ record ReplicaCalls(SlotService service) {
     SlotTable readTable() {
         MoveContext context = service.getParts().context();
         long deadlineNanos = service.getNowNanos() + context.limits().commitTimeoutNanos();
-        SlotTable table =
-                callReplica(result -> service.getReplica().submitRead(new Barrier(context, deadlineNanos, result)));
+        SlotTable table = callReplica(result ->
+                service.getReplica().submitRead(new ClusterBarrier<>(deadlineNanos, context::getTable, result)));
         MoveRules rules = new MoveRules(table, new EntryPosition(0, 0, 0), 0);
         var _ = rules.applyCommand(createInitialization());
         return rules.getTable();
@@ -64,43 +62,5 @@ record ReplicaCalls(SlotService service) {
         CompletableFuture<T> result = new CompletableFuture<>();
         service.scheduleTask(0, () -> call.accept(result));
         return Futures.waitForResult(result);
-    }
-
-    private record Barrier(MoveContext context, long deadlineNanos, CompletableFuture<SlotTable> result)
-            implements ReadSubmission {
-        @Override
-        public long getNamespaceHash() {
-            return ALL_NAMESPACES;
-        }
-
-        @Override
-        public long getMinIndex() {
-            return RecallRequest.LINEARIZABLE;
-        }
-
-        @Override
-        public boolean namesIndex(LongPredicate condition) {
-            return false;
-        }
-
-        @Override
-        public boolean mayHaveDueMemory(long timeMs) {
-            return false;
-        }
-
-        @Override
-        public long getDeadlineNanos() {
-            return deadlineNanos;
-        }
-
-        @Override
-        public void allow() {
-            result.complete(context.getTable());
-        }
-
-        @Override
-        public void refuse(Refusal refusal) {
-            result.completeExceptionally(Refusals.getError(refusal));
-        }
     }
 }

@@ -21,9 +21,11 @@ import io.relaymem.engine.quota.QuotaChange;
 import io.relaymem.engine.quota.QuotaTable;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.request.ClusterBarrier;
 import io.relaymem.server.request.Refusals;
 import io.relaymem.server.request.ReplicaGateway;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -46,6 +48,7 @@ import org.slf4j.LoggerFactory;
 public final class UsageService {
     private static final Logger LOGGER = LoggerFactory.getLogger(UsageService.class);
     private static final int MAX_PENDING_REPORTS = 16;
+    private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(1);
 
     /** A report visits every namespace, so all together take at most one core. */
     private final Executor reportExecutor = MoreExecutors.newSequentialExecutor(
@@ -123,7 +126,7 @@ public final class UsageService {
                 checkLimit("max_total_bytes", maxTotalBytes),
                 remove);
         // The barrier keeps a lagging node from basing the change on an outdated quota.
-        return UsageBarrier.submitBarrier(replica)
+        return submitBarrier()
                 .thenComposeAsync(_ -> commitChange(change), replica.getLoop())
                 .thenApplyAsync(_ -> renderQuotas(), reportExecutor);
     }
@@ -166,9 +169,19 @@ public final class UsageService {
         if (!reportPermits.tryAcquire()) {
             return CompletableFuture.failedFuture(Refusals.OVERLOADED);
         }
-        return UsageBarrier.submitBarrier(replica)
+        return submitBarrier()
                 .thenApplyAsync(_ -> report.get(), reportExecutor)
                 .whenComplete((_, _) -> reportPermits.release());
+    }
+
+    private CompletableFuture<Boolean> submitBarrier() {
+        if (!replica.isLoaded()) {
+            return CompletableFuture.failedFuture(Refusals.LOADING);
+        }
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        long deadlineNanos = MonotonicClock.getNanos() + BARRIER_TIMEOUT.toNanos();
+        replica.getLoop().execute(() -> replica.submitRead(new ClusterBarrier<>(deadlineNanos, () -> true, result)));
+        return result;
     }
 
     private void visitRanks(UsageQuery query, ObjLongConsumer<byte[]> visitor) {
