@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +30,8 @@ public final class ClientCore {
     /** The {@code routingSlot} of a request that goes to the owner of its namespace. */
     public static final int SLOT_OF_NAMESPACE = -1;
 
-    private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MIN_TIMER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final EventLoop loop;
     private final Connector connector;
@@ -56,7 +58,8 @@ public final class ClientCore {
     private long nowNanos;
     private boolean flushScheduled;
     private boolean continuationScheduled;
-    private boolean timerScheduled;
+    private @Nullable Future<?> timer;
+    private long timerDueNanos;
     private boolean closed;
 
     public ClientCore(
@@ -216,9 +219,29 @@ public final class ClientCore {
             pacer.recordFlush(nowNanos);
             runSendingTask(ClientCore::flushRouters);
         }
-        if (!timerScheduled && pendingCalls.getCount() > 0) {
-            var _ = loop.schedule(this::runTimers, TIMER_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
-            timerScheduled = true;
+        if (pendingCalls.getCount() > 0) {
+            scheduleTimer();
+        }
+    }
+
+    /** At a low rate, a timer each millisecond would wake the thread more often than the requests do. */
+    private void scheduleTimer() {
+        if (timer != null && timerDueNanos - nowNanos <= MIN_TIMER_DELAY_NANOS) {
+            return;
+        }
+        long ageLimitNanos = retries.hasDelayedCalls() || sendFailure != null ? 0 : MAX_TIMER_DELAY_NANOS;
+        for (int index = 0; index < activeRouters.size() && ageLimitNanos > 0; index++) {
+            ageLimitNanos = Math.min(ageLimitNanos, activeRouters.get(index).getTimerDelayNanos());
+        }
+        long oldestAgeNanos = nowNanos - (pendingCalls.getEarliestDeadlineNanos() - timeoutNanos);
+        long delayNanos = Math.max(MIN_TIMER_DELAY_NANOS, ageLimitNanos - oldestAgeNanos);
+        if (timer == null || timerDueNanos - nowNanos > delayNanos + MIN_TIMER_DELAY_NANOS) {
+            if (timer != null) {
+                timer.cancel(/* mayInterruptIfRunning= */ false);
+                timer = null;
+            }
+            timer = loop.schedule(this::runTimers, delayNanos, TimeUnit.NANOSECONDS);
+            timerDueNanos = nowNanos + delayNanos;
         }
     }
 
@@ -230,7 +253,7 @@ public final class ClientCore {
     }
 
     private void runTimers() {
-        timerScheduled = false;
+        timer = null;
         if (!closed) {
             scheduleFlush();
             runSendingTask(ClientCore::runDueTimers);

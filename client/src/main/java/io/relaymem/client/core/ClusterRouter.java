@@ -231,6 +231,11 @@ final class ClusterRouter {
         return selector.selectNode(call, planner.drawNodes(), nowNanos);
     }
 
+    /** Returns how old a call may become before it needs {@link #runTimers}. */
+    long getTimerDelayNanos() {
+        return planner.isRateHigh() || hasQueuedCalls() ? 0 : hedgePolicy.getDelayNanos();
+    }
+
     void runTimers(long nowNanos) {
         RecallThroughput.updateWeights(throughputs);
         probeSender.removeOverdueRounds(nowNanos, round -> {
@@ -299,9 +304,15 @@ final class ClusterRouter {
 
     /** The new connection may be the first to which the overdue attempts can be hedged. */
     void onNodeConnected() {
+        ranking.markOutdated();
         if (nodes.stream().filter(Node::isResponsive).count() <= 2) {
             nodes.forEach(Node::resetHedging);
         }
+    }
+
+    /** A node has failed, or has ended its silence. */
+    void onNodeChanged() {
+        ranking.markOutdated();
     }
 
     void onRecallDelivered(Attempt attempt) {
@@ -342,7 +353,11 @@ final class ClusterRouter {
         if (code == ErrorCode.OVERLOADED) {
             node.getLimit(call).recordOverload(core.getNowNanos());
             if (!call.write) {
+                boolean wasAvoided = node.getHealth().getOverloadPenalty(core.getNowNanos()) > 0;
                 node.getHealth().recordOverloadedRecall(core.getNowNanos());
+                if (!wasAvoided && node.getHealth().getOverloadPenalty(core.getNowNanos()) > 0) {
+                    ranking.markOutdated();
+                }
             }
             return;
         }

@@ -281,7 +281,10 @@ final class Node {
             sendLivenessCheck(nowNanos);
         }
         boolean becameSilent = !silent && silenceNanos > maxSilenceNanos;
-        silent |= becameSilent;
+        if (becameSilent) {
+            silent = true;
+            router.onNodeChanged();
+        }
         if (livenessCheckRequested && nowNanos - livenessCheckNanos > hedgeDelayNanos) {
             livenessCheckRequested = false;
             stalled = true;
@@ -357,6 +360,7 @@ final class Node {
         connections.remove(connection);
         readyCount -= wasReady ? 1 : 0;
         down = readyCount == 0;
+        router.onNodeChanged();
         nextConnectNanos = core.getNowNanos() + RECONNECT_DELAY_NANOS;
         if (!wasReady && down) {
             backoffNanos = Math.min(2 * backoffNanos, MAX_RECONNECT_BACKOFF_NANOS);
@@ -376,6 +380,7 @@ final class Node {
         stalled = false;
         if (silent) {
             silent = false;
+            router.onNodeChanged();
             health.beginCatchUp(lastProgressNanos);
         }
     }

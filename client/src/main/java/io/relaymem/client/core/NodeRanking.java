@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders the nodes of one cluster by their distance from the client: by zone if possible, and else by round trip. */
 final class NodeRanking {
-    private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A node is near if its round trip exceeds the shortest by at most this, or by half. */
     private static final long NEAR_MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
@@ -38,7 +38,7 @@ final class NodeRanking {
         this.nodes = nodes;
     }
 
-    /** Must be called when a node has been added or removed. */
+    /** Must be called when a node has been added or removed, or has become usable or unusable. */
     void markOutdated() {
         outdated = true;
     }

@@ -81,6 +81,11 @@ final class PendingCalls {
         block.next = null;
     }
 
+    /** Requires a pending call. */
+    long getEarliestDeadlineNanos() {
+        return Objects.requireNonNull(findOldestCall()).deadlineNanos;
+    }
+
     private @Nullable Call findOldestCall() {
         for (Call call : oldest.calls) {
             if (call != null) {

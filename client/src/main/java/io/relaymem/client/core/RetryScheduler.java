@@ -42,6 +42,10 @@ final class RetryScheduler {
                 call, nowNanos + hintNanos + ThreadLocalRandom.current().nextLong(rangeNanos)));
     }
 
+    boolean hasDelayedCalls() {
+        return !delayedCalls.isEmpty();
+    }
+
     void sendDueCalls(long nowNanos) {
         while (!delayedCalls.isEmpty() && delayedCalls.element().dueNanos() - nowNanos <= 0) {
             sender.accept(delayedCalls.remove().call());
