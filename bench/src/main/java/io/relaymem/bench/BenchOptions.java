@@ -213,7 +213,9 @@ public final class BenchOptions {
             case API -> API_RATE_PER_THREAD;
             case PLAIN -> PLAIN_CLIENT_RATE_PER_THREAD;
         };
-        if (workload.client() == ClientType.JAVA && peakRate > (double) (maxThreadCount * MAX_RATE_PER_THREAD)) {
+        // A request that shares no packet costs about ten times as much.
+        long maxRatePerThread = workload.javaClientCount() > 0 ? MAX_RATE_PER_THREAD / 10 : MAX_RATE_PER_THREAD;
+        if (workload.client() == ClientType.JAVA && peakRate > (double) (maxThreadCount * maxRatePerThread)) {
             maxThreadCount = Math.max(maxThreadCount, cpus.generator().getCpuCount());
         }
         return Math.clamp((long) Math.ceil(peakRate / ratePerThread), 1, maxThreadCount);

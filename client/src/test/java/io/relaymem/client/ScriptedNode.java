@@ -95,6 +95,10 @@ final class ScriptedNode implements AutoCloseable {
         try (Socket socket = listener.accept()) {
             Thread.startVirtualThread(this::serveConnection);
             sockets.add(socket);
+            if (listener.isClosed()) {
+                // The port stays open until the thread that was blocked in accept has run.
+                return;
+            }
             socket.setTcpNoDelay(true);
             BufferedReader input = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
             boolean unordered = false;

@@ -7,6 +7,7 @@ import io.relaymem.bench.data.Dataset;
 import io.relaymem.bench.load.LoadGenerator;
 import io.relaymem.bench.load.Traffic;
 import io.relaymem.bench.measure.Measurements;
+import io.relaymem.bench.measure.ResourceMonitor;
 import io.relaymem.bench.measure.ResourceUsage;
 import io.relaymem.bench.measure.RoundTripMeter;
 import io.relaymem.bench.measure.RoundTripSummary;
@@ -131,6 +132,8 @@ public final class Benchmark implements AutoCloseable {
     private RunReport measureWorkload(long rate, Optional<NoisyUser> noisyUser) {
         // The first status request loads many classes, so it precedes the warm-up.
         var _ = target.findEpoch();
+        // So does the first sample, and one of them invalidates all compiled code that accesses direct buffers.
+        var _ = new ResourceMonitor(target::getProcessIds).sampleUsage();
         RoundTripSummary remoteRoundTrip = RoundTripMeter.measureHandshakes(target.listRemoteNodes());
         waitForStartTime(Duration.ofSeconds(workload.warmupSeconds()).plus(START_MARGIN));
         Instant plannedStart =

@@ -16,6 +16,11 @@ final class Budget {
         tokens = Math.min(capacity, tokens + tokensPerRequest);
     }
 
+    /** Discards {@code fraction} of the tokens above {@code minReserve}. */
+    void decayTokens(double fraction, int minReserve) {
+        tokens -= Math.max(0, tokens - minReserve) * Math.min(1, fraction);
+    }
+
     boolean tryAcquireToken() {
         if (tokens < 1) {
             return false;

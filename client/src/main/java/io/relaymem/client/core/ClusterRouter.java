@@ -319,7 +319,7 @@ final class ClusterRouter {
         Call call = attempt.call();
         if (!slowNamespaces.isSlow(call)) {
             long nowNanos = core.getNowNanos();
-            hedgePolicy.recordLatency(nowNanos - attempt.sentNanos());
+            hedgePolicy.recordLatency(nowNanos - attempt.sentNanos(), nowNanos);
             planner.recordLatency(call, nowNanos - core.getSubmissionNanos(call));
         }
     }

@@ -11,11 +11,16 @@ final class HedgePolicy {
     private static final int MEDIAN_MULTIPLE = 3;
     private static final int MIN_SAMPLE_COUNT = 1_024;
     private static final int STEP_DIVISOR = 256;
+    private static final int MIN_STEP_DIVISOR = 6;
+    private static final long MEDIAN_TIME_CONSTANT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long RESERVE_TIME_CONSTANT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final int MIN_RESERVE = 8;
 
     private final Budget budget = new Budget(0.05, 512);
     private final MovingMedian latency = new MovingMedian(MIN_DELAY_NANOS, STEP_DIVISOR);
     private long roundTripNanos;
     private long sampleCount;
+    private long lastSampleNanos;
 
     /** The round trip is known before the median has converged. One above that median was measured during a delay. */
     void setRoundTrip(long roundTripNanos) {
@@ -23,15 +28,26 @@ final class HedgePolicy {
                 sampleCount < MIN_SAMPLE_COUNT ? roundTripNanos : Math.min(roundTripNanos, latency.getValue());
     }
 
-    void recordLatency(long latencyNanos) {
-        latency.addSample(latencyNanos);
+    /**
+     * With few samples, the median and the reserve of hedges follow the time instead of their count. Otherwise clients with a
+     * low rate would repeat most requests for a minute after their network has become congested, and keep it congested.
+     */
+    void recordLatency(long latencyNanos, long nowNanos) {
+        long gapNanos = sampleCount == 0 ? 0 : nowNanos - lastSampleNanos;
+        lastSampleNanos = nowNanos;
+        if (gapNanos > 0) {
+            latency.addSample(latencyNanos, Math.max(MIN_STEP_DIVISOR, MEDIAN_TIME_CONSTANT_NANOS / gapNanos));
+            budget.decayTokens((double) gapNanos / RESERVE_TIME_CONSTANT_NANOS, MIN_RESERVE);
+        } else {
+            latency.addSample(latencyNanos);
+        }
         sampleCount++;
         budget.recordRequest();
     }
 
     long getDelayNanos() {
         return Math.max(
-                MEDIAN_MULTIPLE * roundTripNanos,
+                Math.max(MEDIAN_MULTIPLE * roundTripNanos, 2 * latency.getValue()),
                 Math.clamp(MEDIAN_MULTIPLE * latency.getValue(), MIN_DELAY_NANOS, MAX_DELAY_NANOS));
     }
 

@@ -13,7 +13,13 @@ final class MovingMedian {
     }
 
     void addSample(long sample) {
-        value = value == 0 ? sample : value + Long.signum(sample - value) * (1 + value / stepDivisor);
+        addSample(sample, stepDivisor);
+    }
+
+    /** Moves by at least the value divided by {@code maxDivisor}. */
+    void addSample(long sample, long maxDivisor) {
+        long step = 1 + value / Math.min(stepDivisor, maxDivisor);
+        value = value == 0 ? sample : value + Long.signum(sample - value) * step;
         // The first steps are large, because a client with a low rate has few samples.
         stepDivisor = Math.min(stepDivisor + 1, maxStepDivisor);
     }
