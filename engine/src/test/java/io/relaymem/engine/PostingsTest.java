@@ -137,6 +137,39 @@ final class PostingsTest {
         }
     }
 
+    /** Each memory has 60 unique values, whose postings take five times its size. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void postingsBeyondAQuarterOfMaxMemoryAreFreed(boolean isRequestedFirst) {
+        RecallRequest count = new RecallRequest.Count(
+                NAMESPACE,
+                List.of(),
+                JsonRequestParser.parseFilter(toBytes("{\"metadata\":{\"a\":{\"contains\":61}}}")),
+                0);
+        try (EngineDriver limited = new EngineDriver(EngineOptions.of(3, 8 << 20))) {
+            for (int i = 0; i < Postings.MIN_MEMORY_COUNT; i++) {
+                limited.applyOperations("n", createRemember("empty" + i, "", "{}", Operation.NO_TTL));
+            }
+            long emptyBytes = limited.reclaimAll();
+            long maxBytes = 0;
+            for (int i = 0; i < 3_000; i++) {
+                if (i == (isRequestedFirst ? 0 : 2_999) || i % 500 == 499) {
+                    limited.recall(isRequestedFirst || i == 2_999 ? count : Requests.createGet("n", "m0"));
+                    limited.freeAllGarbage();
+                }
+                String metadata =
+                        "{\"a\":" + IntStream.range(60 * i, 60 * i + 60).boxed().toList() + "}";
+                limited.applyOperations("n", createRemember("m" + i, "", metadata.replace(" ", ""), Operation.NO_TTL));
+                maxBytes = Math.max(maxBytes, limited.engine.getStatistics().offHeapBytes() - emptyBytes);
+            }
+
+            assertThat(limited.recall(count).matchCount).isEqualTo(1);
+            long memoryBytes = limited.reclaimAll() - emptyBytes;
+            assertThat(memoryBytes).isLessThan(3_000 * 700);
+            assertThat(maxBytes).isLessThan(memoryBytes + (8 << 20) / 4);
+        }
+    }
+
     @Test
     void listAndCountSkipPagesOfExpiredMemories() {
         applyWrite(createRemember("permanent", "", "{}", Operation.NO_TTL));

@@ -38,6 +38,8 @@ public final class EngineState implements AutoCloseable {
     private final PartitionSignals signals = new PartitionSignals();
     private final KeywordIndexes keywordIndexes =
             new KeywordIndexes(() -> getSettings().maxMemoryBytes() / 2);
+    private final PostingsBudget postingsBudget =
+            new PostingsBudget(() -> getSettings().maxMemoryBytes() / 4);
     private final int dimension;
     private final List<MemoryStore> stores;
     private final RequestIdTable requestIds;
@@ -210,6 +212,10 @@ public final class EngineState implements AutoCloseable {
         requestIds.close();
         allocators.forEach(Allocator::close);
         chunks.close();
+    }
+
+    PostingsBudget getPostingsBudget() {
+        return postingsBudget;
     }
 
     Allocator createAllocator() {

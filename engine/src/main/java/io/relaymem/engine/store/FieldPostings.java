@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /**
  * For one field of one namespace, the records that have each term. It is built from the newest record to the oldest, and
- * follows the writes from the start. Readers use it once it is complete, under the shard's lock.
+ * follows the writes from the start. Readers use it once it is complete, under the shard's lock. If it grows while the {@link PostingsBudget} is exceeded, it is discarded for good, in steps like those of its build.
  */
 public final class FieldPostings {
     /** The only term of a record that has too many. A reader must include its records with those of any other term. */
@@ -25,8 +25,11 @@ public final class FieldPostings {
     private final Postings.TermReader reader;
     private long table = NULL;
 
-    /** Exactly the records from this version on are indexed. */
+    /** Exactly the records from this version to {@link #maxVersion} are indexed. */
     private long minVersion;
+
+    /** No later record is indexed. It is finite only once the postings are discarded. */
+    private long maxVersion = Long.MAX_VALUE;
 
     private volatile boolean isComplete;
 
@@ -56,10 +59,21 @@ public final class FieldPostings {
         return namespace;
     }
 
-    /** Indexes at least {@code recordCount} more records, in whole versions, and returns whether none remains. */
-    boolean indexOlderRecords(int recordCount) {
+    boolean isDiscarded() {
+        return maxVersion != Long.MAX_VALUE;
+    }
+
+    /** Ends the use of the postings. The caller has the write lock, or they are incomplete. {@link #runStep} then frees them. */
+    void discard() {
+        isComplete = false;
+        maxVersion =
+                MemoryRecord.getVersion(VersionIndex.getRecord(namespace, VersionIndex.getLastPosition(namespace)));
+    }
+
+    /** Indexes or frees at least {@code recordCount} more records, in whole versions, and returns whether none remains. */
+    boolean runStep(int recordCount) {
         LongArrayList records = new LongArrayList(recordCount);
-        long position = VersionIndex.findLastPositionUpTo(namespace, minVersion - 1);
+        long position = VersionIndex.findLastPositionUpTo(namespace, isDiscarded() ? maxVersion : minVersion - 1);
         for (;
                 position != VersionIndex.NO_POSITION
                         && (records.size() < recordCount || hasVersionOfLast(position, records));
@@ -67,17 +81,26 @@ public final class FieldPostings {
             records.add(VersionIndex.getRecord(namespace, position));
         }
         MemoryRecord.prefetchReplyFields(records, PREFETCHER.get());
-        minVersion = position == VersionIndex.NO_POSITION ? 0 : MemoryRecord.getVersion(records.topLong());
+        long lowestVersion = position == VersionIndex.NO_POSITION ? 0 : MemoryRecord.getVersion(records.topLong());
+        if (isDiscarded()) {
+            records.forEach((long record) -> removeRecord(record, tables.ids().hashItem(record)));
+            maxVersion = lowestVersion - 1;
+            if (maxVersion < minVersion) {
+                freeTable();
+            }
+            return maxVersion < minVersion;
+        }
+        minVersion = lowestVersion;
         records.forEach((long record) -> addRecord(record, tables.ids().hashItem(record)));
         isComplete = position == VersionIndex.NO_POSITION;
         return isComplete;
     }
 
     void addRecord(long record, long idHash) {
-        if (table == NULL) {
-            table = tables.createTable();
-        }
         for (long term : readIndexedTerms(record)) {
+            if (table == NULL) {
+                table = tables.createTable();
+            }
             tables.addRecord(table, term, record, idHash);
         }
     }
@@ -97,6 +120,7 @@ public final class FieldPostings {
     void freeTable() {
         if (table != NULL) {
             tables.freeTable(table);
+            table = NULL;
         }
     }
 
@@ -108,7 +132,7 @@ public final class FieldPostings {
     /** Returns the distinct terms of {@code record}, or none if the build has not reached it. */
     private long[] readIndexedTerms(long record) {
         LongArrayList terms = new LongArrayList(2);
-        if (MemoryRecord.getVersion(record) >= minVersion) {
+        if (MemoryRecord.getVersion(record) >= minVersion && MemoryRecord.getVersion(record) <= maxVersion) {
             reader.collectTerms(record, terms);
         }
         if (terms.size() > MAX_TERMS_PER_RECORD) {

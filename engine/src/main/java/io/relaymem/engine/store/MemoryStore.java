@@ -66,8 +66,7 @@ public final class MemoryStore {
         this.partition = partition;
         this.recordAllocator = state.createAllocator();
         this.namespaces = new NamespaceTable(indexAllocator, tableHasher, new NamespaceChanges(state::getAppliedIndex));
-        this.indexes =
-                RecordIndexes.create(indexAllocator, tableHasher, state.getDimension(), state.getKeywordIndexes());
+        this.indexes = RecordIndexes.create(indexAllocator, tableHasher, state);
         this.expiryAccounting =
                 ExpiryAccounting.create(indexAllocator, partition, state.getSignals(), state.getQuotas());
         this.reclaimer = new Reclaimer(indexAllocator, recordAllocator, indexes, expiryAccounting);

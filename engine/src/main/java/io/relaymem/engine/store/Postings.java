@@ -36,8 +36,10 @@ public final class Postings {
     private final Queue<FieldPostings> incompleteFields = new ConcurrentLinkedQueue<>();
     private final Hasher64 termHasher;
     private final TermTables tables;
+    private final PostingsBudget budget;
 
-    Postings(Allocator allocator, Hasher64 tableHasher, ByteKeyIndex ids) {
+    Postings(Allocator allocator, Hasher64 tableHasher, ByteKeyIndex ids, PostingsBudget budget) {
+        this.budget = budget;
         termHasher = tableHasher;
         // Terms are hashes with a secret seed already.
         tables = new TermTables(allocator, new FixedKeyIndex(allocator, 0, Long.BYTES), ids);
@@ -70,7 +72,7 @@ public final class Postings {
         boolean isFull = fields.isEmpty()
                 ? fieldsByNamespace.size() >= MAX_NAMESPACE_COUNT
                 : fields.size() >= MAX_FIELDS_PER_NAMESPACE;
-        if (isFull || findField(namespace, name) != null) {
+        if (isFull || budget.isExceeded() || findField(namespace, name) != null) {
             return false;
         }
         fields.add(new FieldPostings(tables, namespace, name, reader));
@@ -83,23 +85,44 @@ public final class Postings {
         return !incompleteFields.isEmpty();
     }
 
-    /** Indexes about {@code recordCount} records for the oldest incomplete field, if there is one. It needs no lock. */
+    /** Indexes or frees about {@code recordCount} records for the oldest incomplete field, if there is one. It needs no lock. */
     void buildStep(int recordCount) {
         FieldPostings field = incompleteFields.peek();
-        if (field != null && (Namespace.isDropped(field.getNamespace()) || field.indexOlderRecords(recordCount))) {
+        if (field == null) {
+            return;
+        }
+        long previousBytes = tables.allocator().getAllocatedBytes();
+        if (!Namespace.isDropped(field.getNamespace()) && !field.isDiscarded() && budget.isExceeded()) {
+            field.discard();
+        }
+        if (Namespace.isDropped(field.getNamespace()) || field.runStep(recordCount)) {
             incompleteFields.remove();
         }
+        countGrowth(previousBytes);
     }
 
     void addRecord(long namespace, long record, long idHash) {
         if (!fieldsByNamespace.isEmpty()) {
-            getFields(namespace).forEach(field -> field.addRecord(record, idHash));
+            for (FieldPostings field : getFields(namespace)) {
+                long previousBytes = tables.allocator().getAllocatedBytes();
+                field.addRecord(record, idHash);
+                // One field at a time, since freeing it may suffice. A build checks the budget itself.
+                if (countGrowth(previousBytes) > 0
+                        && budget.isExceeded()
+                        && field.isComplete()
+                        && incompleteFields.isEmpty()) {
+                    field.discard();
+                    incompleteFields.add(field);
+                }
+            }
         }
     }
 
     void removeRecord(long namespace, long record, long idHash) {
         if (!fieldsByNamespace.isEmpty()) {
+            long previousBytes = tables.allocator().getAllocatedBytes();
             getFields(namespace).forEach(field -> field.removeRecord(record, idHash));
+            countGrowth(previousBytes);
         }
     }
 
@@ -113,9 +136,18 @@ public final class Postings {
     void removeNamespace(long namespace) {
         for (FieldPostings field : getFields(namespace)) {
             incompleteFields.remove(field);
+            long previousBytes = tables.allocator().getAllocatedBytes();
             field.freeTable();
+            countGrowth(previousBytes);
         }
         fieldsByNamespace.remove(namespace);
+    }
+
+    /** Counts and returns what the allocator has given out since it had {@code previousBytes}. */
+    private long countGrowth(long previousBytes) {
+        long addedBytes = tables.allocator().getAllocatedBytes() - previousBytes;
+        budget.addBytes(addedBytes);
+        return addedBytes;
     }
 
     private List<FieldPostings> getFields(long namespace) {

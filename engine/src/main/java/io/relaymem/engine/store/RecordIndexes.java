@@ -10,14 +10,14 @@ import io.relaymem.engine.offheap.ByteKeyIndex;
 /** Keeps a namespace's totals and its indexes (id, version, vector, postings and keywords) consistent with each other. */
 record RecordIndexes(
         ByteKeyIndex ids, VersionIndex versions, VectorIndex vectors, Postings postings, KeywordIndexes keywords) {
-    static RecordIndexes create(Allocator allocator, Hasher64 tableHasher, int dimension, KeywordIndexes keywords) {
+    static RecordIndexes create(Allocator allocator, Hasher64 tableHasher, EngineState state) {
         ByteKeyIndex ids = new ByteKeyIndex(allocator, tableHasher, MemoryRecord.ID, MemoryRecord.ID_LENGTH);
         return new RecordIndexes(
                 ids,
                 new VersionIndex(allocator),
-                new VectorIndex(allocator, dimension),
-                new Postings(allocator, tableHasher, ids),
-                keywords);
+                new VectorIndex(allocator, state.getDimension()),
+                new Postings(allocator, tableHasher, ids, state.getPostingsBudget()),
+                state.getKeywordIndexes());
     }
 
     void addRecord(long namespace, long record, long idHash) {
