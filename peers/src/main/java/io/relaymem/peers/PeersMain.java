@@ -2,8 +2,10 @@ package io.relaymem.peers;
 
 import io.relaymem.peers.etcd.EtcdPeer;
 import io.relaymem.peers.plot.PlotCommand;
+import io.relaymem.peers.postgres.PostgresPeer;
 import io.relaymem.peers.redis.RedisPeer;
 import io.relaymem.peers.redis.RedisProduct;
+import io.relaymem.peers.search.SearchCommand;
 import io.relaymem.peers.sofajraft.SofaJraftPeer;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -27,6 +29,8 @@ public final class PeersMain {
                 .addSubcommand("valkey", createRedisCommand(RedisProduct.VALKEY))
                 .addSubcommand("sofajraft", new PeerCommand(new SofaJraftPeer()))
                 .addSubcommand("etcd", new PeerCommand(new EtcdPeer()))
+                .addSubcommand("pgvector", new PeerCommand(new PostgresPeer()))
+                .addSubcommand(new SearchCommand())
                 .addSubcommand(new PlotCommand())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((exception, command, _) -> {

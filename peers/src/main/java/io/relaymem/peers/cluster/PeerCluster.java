@@ -140,7 +140,7 @@ public final class PeerCluster implements Target {
 
     @Override
     public List<Long> getProcessIds() {
-        return processes.values().stream().map(Process::pid).toList();
+        return processes.values().stream().flatMap(ProcessTrees::listProcessIds).toList();
     }
 
     @Override
@@ -179,10 +179,7 @@ public final class PeerCluster implements Target {
     }
 
     private String killNode(int nodeIndex) {
-        Objects.requireNonNull(processes.remove(nodeIndex))
-                .destroyForcibly()
-                .onExit()
-                .join();
+        ProcessTrees.killProcesses(Objects.requireNonNull(processes.remove(nodeIndex)));
         return "killed node " + nodeIndex;
     }
 
