@@ -17,14 +17,6 @@ import java.util.List;
 public final class PostgresPeer implements Peer {
     private static final int PRIMARY_INDEX = 0;
 
-    private static final String SCHEMA = """
-            CREATE EXTENSION vector;
-            CREATE SEQUENCE versions CACHE 1;
-            CREATE TABLE memories (
-              namespace bytea, id bytea, version bigint, tags bytea[], memory bytea, embedding %s, PRIMARY KEY (namespace, id));
-            CREATE INDEX ON memories (namespace, version);
-            """;
-
     private boolean hasSchema;
 
     @Override
@@ -79,7 +71,13 @@ public final class PostgresPeer implements Peer {
     public synchronized BatchConnection openConnection(EventLoop loop, InetSocketAddress address, Workload workload) {
         if (!hasSchema) {
             PostgresServer.executeStatements(
-                    address.getPort(), SCHEMA.formatted(PostgresServer.formatVectorType(workload.dimension())));
+                    address.getPort(), """
+            CREATE EXTENSION vector;
+            CREATE SEQUENCE versions CACHE 1;
+            CREATE TABLE memories (
+              namespace bytea, id bytea, version bigint, tags bytea[], memory bytea, embedding %s, PRIMARY KEY (namespace, id));
+            CREATE INDEX ON memories (namespace, version);
+            """.formatted(PostgresServer.formatVectorType(workload.dimension())));
             hasSchema = true;
         }
         return new PostgresConnection(address.getPort());
