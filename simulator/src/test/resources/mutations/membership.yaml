@@ -158,10 +158,10 @@
       from: "&& applied.getClusterVersion() >= MIN_CLUSTER_VERSION"
       to: ""
 
-- name: even_size_needs_a_majority_plus_one
-  rule: A quorum of all of an even count needs only a majority of disks
-  test: scenario.MembershipTest#fourVotersRecoverFromAPowerFailureWithOneEmptyDisk
+- name: even_count_needs_only_a_majority_of_disks
+  rule: A quorum of all voters needs a majority plus one that are not stale, also for an even count
+  test: scenario.MembershipTest#oldAndEmptyDiskHideNoWriteOfTheNextMembership
   edits:
     - in: consensus.state.Quorum
-      from: "membership.countVoters() - membership.getMajority() + 2"
-      to: "membership.getMajority() + 1"
+      from: "membership.getMajority() + 1"
+      to: "membership.countVoters() - membership.getMajority() + 2"

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** Repeats the operator's requests to add or remove a node, each against the applied membership, until they are fulfilled. */
 public final class MembershipRequests {
     private static final int MAX_PENDING_COUNT = 64;
-    private static final int MIN_VOTER_COUNT = 2;
+
+    /** Two voters form no quorum once either has rebooted. */
+    private static final int MIN_VOTER_COUNT = 3;
 
     private final ReplicaState state;
     private final ReplicaContext context;

@@ -4,8 +4,8 @@ import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
 
 /**
- * Counts distinct voters by status. A quorum is a majority of current voters, or all voters if at most a majority minus two are
- * stale. Any unverified disk may be old, so an absent node may hold the only copy of a promise.
+ * Counts distinct voters by status. A quorum is a majority of current voters, or all voters if a majority plus one of them are
+ * not stale. Any unverified disk may be old, so an absent node may hold the only copy of a promise.
  */
 public final class Quorum {
     private final Membership membership;
@@ -21,9 +21,9 @@ public final class Quorum {
         this.nodeCount = membership.countVoters();
     }
 
-    /** Returns how many nodes must not be stale. The stale ones and one old disk then cannot hide the promise of a majority. */
+    /** Returns how many nodes must not be stale. The stale ones and one old disk then cannot hide a promise, even one of a neighbouring membership, which an even count of voters may hold on only half of them. */
     public static int countRequiredDisks(Membership membership) {
-        return membership.countVoters() - membership.getMajority() + 2;
+        return membership.getMajority() + 1;
     }
 
     public void add(int nodeId, DiskStatus status) {

@@ -61,7 +61,7 @@ final class MembershipFaults implements ClusterObserver {
         }
         String address = isRemoval ? "removed" : "host" + ++addressCount;
         // A repeated command could remove a voter below the minimum, unless that is the one which the core enforces.
-        if (random.drawEvent(250) && (!isRemoval || minVoterCount == 2)) {
+        if (random.drawEvent(250) && (!isRemoval || minVoterCount <= 3)) {
             MembershipRequest request = new MembershipRequest(isRemoval ? Kind.REMOVE : Kind.ADD, nodeId, address);
             node.callReplica(replica ->
                     replica.changeMembership(request, outcome -> node.reportAction(request + ": " + outcome)));

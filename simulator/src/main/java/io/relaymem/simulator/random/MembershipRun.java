@@ -18,7 +18,7 @@ public final class MembershipRun {
             observerInstaller.accept(cluster);
             Script script = new Script(cluster);
             RandomActivity activity = new RandomActivity(script);
-            activity.enableMembershipFaults(random.drawChoice(2, 2, 3, nodeCount));
+            activity.enableMembershipFaults(random.drawChoice(2, 3, 3, nodeCount));
             if (random.drawEvent(150)) {
                 activity.enableHostFaults(seed);
             }

@@ -71,7 +71,7 @@ public final class LivenessCheck {
     }
 
     /**
-     * Returns whether {@code nodes} include a quorum: a current majority, or all voters with few stale ones, also in each uncommitted membership. If a demotion
+     * Returns whether {@code nodes} include a quorum: a current majority, or all voters with a majority plus one not stale, also in each uncommitted membership. If a demotion
      * could change the result, the cluster first runs until any peer that knows of a higher disk generation has sent it.
      */
     public boolean hasQualifiedQuorum(List<SimulatedNode> nodes) {
@@ -152,7 +152,7 @@ public final class LivenessCheck {
         int majority = membership.countVoters() / 2 + 1;
         return Collections.frequency(statuses, DiskStatus.CURRENT) >= majority
                 || (statuses.size() == membership.countVoters()
-                        && Collections.frequency(statuses, DiskStatus.STALE) < majority - 1);
+                        && statuses.size() - Collections.frequency(statuses, DiskStatus.STALE) > majority);
     }
 
     private void requireCorrectWriteTime(SimulatedNode node) {

@@ -13,7 +13,6 @@ import io.relaymem.consensus.request.CompactionOutcome;
 import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MembershipRequest;
 import io.relaymem.consensus.request.MembershipRequest.Kind;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.simulator.cluster.ClusterSettings;
@@ -21,6 +20,7 @@ import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;
+import io.relaymem.simulator.disk.DiskImage;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import java.nio.ByteBuffer;
@@ -49,10 +49,10 @@ class MembershipTest extends Scenario {
             commitWrites(getNode(freeId).getView().leader(), 10);
             freeId = movedId;
         }
-        for (int removedId : List.of(B, C, D)) {
+        for (int removedId : List.of(B, C)) {
             assertThat(runCommand(A, Kind.REMOVE, removedId)).isInstanceOf(MaintenanceOutcome.Done.class);
         }
-        assertThat(getState(A).getMembership().listVoters()).containsExactly(A, F);
+        assertThat(getState(A).getMembership().listVoters()).containsExactly(A, D, F);
         assertThat(runCommand(A, Kind.REMOVE, F)).isInstanceOf(MaintenanceOutcome.Rejected.class);
         script.getCluster().getNodes().forEach(node -> node.restartProcess(CrashKind.REBOOT));
     }
@@ -227,16 +227,26 @@ class MembershipTest extends Scenario {
         assertMembershipIsFixed();
     }
 
+    /** The promotion and a write commit on A, B and E, which are only half of the four voters that C and D know. */
     @Test
-    void fourVotersRecoverFromAPowerFailureWithOneEmptyDisk() {
-        startCluster(LONG_LEASE, 5);
-        runCommand(A, Kind.REMOVE, E);
-        commitWrites(A, 3);
-        getNode(D).getDisk().wipeData();
-        script.getCluster().getNodes().forEach(node -> node.restartProcess(CrashKind.REBOOT));
-        script.allowElections();
-        script.runFor(10 * SECOND);
-        assertThat(getNode(D).getLowestStatus()).isEqualTo(DiskStatus.CURRENT);
+    void oldAndEmptyDiskHideNoWriteOfTheNextMembership() {
+        startCluster(LONG_LEASE, 4);
+        runCommand(A, Kind.ADD, E);
+        getNode(E).startProcess();
+        getNode(E).callReplica(replica -> replica.setAcceptsClients(false));
+        waitUntilCurrent(E, RAFT);
+        script.replicateLogs();
+        DiskImage image = getNode(A).getDisk().copyImage();
+        getNode(E).callReplica(replica -> replica.setAcceptsClients(true));
+        script.runOnly(A, B, E);
+        waitUntilVoter(E);
+        script.commitWrite(A);
+
+        script.runOnly(A, B, C, D);
+        rebootWithOldDisk(A, image);
+        restartWithEmptyDisk(B);
+        script.runFor(6 * SECOND);
+        assertThat(script.tryElectLeader(C, RAFT, 3)).isFalse();
     }
 
     private void startCluster(ClusterSettings settings, int nodeCount) {
