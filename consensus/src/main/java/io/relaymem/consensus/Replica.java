@@ -188,11 +188,7 @@ public final class Replica {
     private void dispatchMessage(Envelope envelope) {
         int sender = envelope.sender();
         switch (envelope.message()) {
-            case Message.Barrier request -> {
-                legacyLeader.onBarrierRequest(sender);
-                raftLeader.onBarrierRequest(sender);
-                reads.onRequest(sender, request);
-            }
+            case Message.Barrier request -> reads.onRequest(sender, request);
             case Message.BarrierReply reply -> {
                 peers.onBarrierReply(sender, reply);
                 reads.onReply(sender, reply);

@@ -20,9 +20,6 @@ final class FollowerStream {
     /** A late commit index waits at most for the heartbeat interval divided by this, which the next write usually precedes. */
     private static final int COMMIT_DELAY_DIVISOR = 8;
 
-    private static final int EAGER_FOLLOWER_COUNT = 2;
-    private static final int MAX_WITHHELD_ENTRY_COUNT = 16;
-
     private final ReplicaState state;
     private final PeerTable peers;
     private final ReplicaContext context;
@@ -42,7 +39,6 @@ final class FollowerStream {
     private long requiredErasedIndex;
     private int attempt;
     private boolean copying;
-    private boolean hasBarrierRequest;
     private boolean hasCurrentQuorum;
 
     FollowerStream(ReplicaState state, PeerTable peers, Layer layer, int followerId, SnapshotSource snapshots) {
@@ -68,11 +64,6 @@ final class FollowerStream {
         }
         LogLimits limits = context.getLimits();
         boolean streaming = !copying && sentIndex >= log.getBase().index();
-        long withholdNanos = streaming ? getWithholdNanos(nowNanos) : 0;
-        hasBarrierRequest = false;
-        if (withholdNanos > 0) {
-            return withholdNanos;
-        }
         while (streaming
                 && sentIndex < log.getLastIndex()
                 && log.getByteCount(windowStartIndex, sentIndex) < limits.inFlightBytes()) {
@@ -89,30 +80,6 @@ final class FollowerStream {
             return Long.MAX_VALUE;
         }
         return delayNanos;
-    }
-
-    /** The barrier reply may name a commit, so the entries must precede it. */
-    void onBarrierRequest(long nowNanos) {
-        hasBarrierRequest = true;
-        flush(nowNanos, hasCurrentQuorum);
-    }
-
-    /** Only the nearest followers get a few writes at once. */
-    private long getWithholdNanos(long nowNanos) {
-        long ownNanos = peers.getRoundTrips().getSmoothedNanos(followerId);
-        long nearerCount = context.getMembership().listVoters().stream()
-                .filter(nodeId ->
-                        nodeId != context.getNodeId() && peers.getRoundTrips().getSmoothedNanos(nodeId) < ownNanos)
-                .count();
-        long entryCount = log.getLastIndex() - sentIndex;
-        boolean mayWithhold = !hasBarrierRequest
-                && nearerCount >= EAGER_FOLLOWER_COUNT
-                && entryCount > 0
-                && entryCount < MAX_WITHHELD_ENTRY_COUNT
-                && log.findWriteKey(log.getLastIndex()) != 0;
-        return mayWithhold
-                ? lastEntriesNanos + context.getTimeouts().heartbeatNanos() / COMMIT_DELAY_DIVISOR - nowNanos
-                : 0;
     }
 
     private long getCommitDelayNanos(long nowNanos) {

@@ -141,13 +141,6 @@ public final class Leader {
         }
     }
 
-    public void onBarrierRequest(int nodeId) {
-        FollowerStream stream = streams.get(nodeId);
-        if (state.isLeader(layer) && stream != null) {
-            stream.onBarrierRequest(context.getNowNanos());
-        }
-    }
-
     public void discardAcknowledgement(int nodeId) {
         acknowledgements.discard(nodeId);
     }
