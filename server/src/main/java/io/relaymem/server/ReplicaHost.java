@@ -126,8 +126,9 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
         slotService = new SlotService(this, onFatalError);
         zoneStore = new ZoneStore(config.dataDir());
         transport = new PeerTransport(config, loop, this);
-        entrySender =
-                config.settings().hasDedicatedReplicaLoop() ? new EntrySender(config, transport, onFatalError) : null;
+        entrySender = config.settings().hasDedicatedReplicaLoop()
+                ? new EntrySender(config, transport, this::needsPeer, onFatalError)
+                : null;
         replicaTransport = entrySender == null ? transport : entrySender;
         environment = new CoreEnvironment(config.settings().countApplyThreads(), events, onFatalError);
         probeReports = new NodeReports(

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Takes a busy leader's appends off the replica's thread, which then copies each batch once for all followers. A second
@@ -41,6 +42,7 @@ public final class EntrySender implements Transport, PeerListener {
     private record Outgoing(int nodeId, Envelope envelope) {}
 
     private final Transport replicaTransport;
+    private final IntPredicate isPeerNeeded;
     private final IoLoop loop;
     private final PeerTransport transport;
     private final PeerLink[] linksByNodeId;
@@ -53,8 +55,13 @@ public final class EntrySender implements Transport, PeerListener {
     private long busyEndNanos = windowEndNanos;
     private boolean isBusy;
 
-    public EntrySender(NodeConfig config, Transport replicaTransport, Consumer<Throwable> onFatalError) {
+    public EntrySender(
+            NodeConfig config,
+            Transport replicaTransport,
+            IntPredicate isPeerNeeded,
+            Consumer<Throwable> onFatalError) {
         this.replicaTransport = replicaTransport;
+        this.isPeerNeeded = isPeerNeeded;
         loop = new IoLoop("entry-sender", onFatalError);
         transport = new PeerTransport(config, loop, this, /* isEntrySender= */ true);
         linksByNodeId = new PeerLink[ReplicaConfig.MAX_NODE_COUNT + 1];
@@ -116,6 +123,11 @@ public final class EntrySender implements Transport, PeerListener {
 
     @Override
     public void onDisconnected(int nodeId) {}
+
+    @Override
+    public boolean needsPeer(int nodeId) {
+        return isPeerNeeded.test(nodeId);
+    }
 
     private void countBytes(int byteCount) {
         long nowNanos = MonotonicClock.getNanos();

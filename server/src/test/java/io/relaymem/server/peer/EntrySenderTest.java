@@ -107,7 +107,10 @@ class EntrySenderTest implements PeerListener {
         followerLoop.start(() -> Long.MAX_VALUE);
         new PeerTransport(configs.get(followerId - 1), followerLoop, this).start();
         sender = new EntrySender(
-                configs.get(leaderId - 1), (_, envelope) -> replicaMessages.add(envelope.message()), fatalErrors::add);
+                configs.get(leaderId - 1),
+                (_, envelope) -> replicaMessages.add(envelope.message()),
+                _ -> true,
+                fatalErrors::add);
     }
 
     /** Sends one batch that alone makes the leader busy. */
