@@ -183,15 +183,31 @@ final class PartitionApplier {
             if (task instanceof ApplyTask.Expiry && task.equals(queuedExpiries.peek())) {
                 queuedExpiries.remove();
             }
-            memories.publishChanges();
+            if (!keepsLockForNextTask(task)) {
+                memories.publishChanges();
+            }
             costBytes += task.getCostBytes();
         }
+        memories.publishChanges();
         while (longTask != null && !queuedExpiries.isEmpty() && progress.canRun(queuedExpiries.element())) {
             expireReadySlots(queuedExpiries.remove());
         }
         memories.signalGarbage();
         progress.addFinishedCount(finishedTasks.size() - previousCount);
         return costBytes;
+    }
+
+    /**
+     * Each acquisition of a hot namespace's lock waits for a whole recall, and blocks the others meanwhile. Only prepared
+     * writes can follow, so one prefetch bounds their number.
+     */
+    private boolean keepsLockForNextTask(ApplyTask task) {
+        return longTask == null
+                && task instanceof WriteTask write
+                && tasks.peekTask() instanceof WriteTask next
+                && next.slot == write.slot
+                && !write.isLarge()
+                && !next.isLarge();
     }
 
     /** An expiry changes no request id, so it may overtake the writes of other slots. Its task stays queued for the other slots. */

@@ -212,7 +212,7 @@ final class WriteTask extends ApplyTask {
         return isTableFull ? createResult(WriteStatus.OVERLOADED, 0) : null;
     }
 
-    private boolean isLarge() {
+    boolean isLarge() {
         return getCommandLength() > LARGE_COMMAND_BYTES
                 || (preparedCommand != null && preparedCommand.getCommand().hasForgetByFilter());
     }

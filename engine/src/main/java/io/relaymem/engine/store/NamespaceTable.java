@@ -54,7 +54,12 @@ public final class NamespaceTable {
 
     /** A writer whose steps follow each other closely skips one for such a reader, which could otherwise miss every gap. */
     public boolean hasBlockedReader() {
-        return Arrays.stream(shards).anyMatch(Shard::hasBlockedReader);
+        for (Shard shard : shards) {
+            if (shard.hasBlockedReader()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether the writer has an unpublished change in the shard of {@code namespace}. */
