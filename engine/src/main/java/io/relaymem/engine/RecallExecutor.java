@@ -236,7 +236,8 @@ final class RecallExecutor {
                 }
                 yield search.query() == null
                         ? searchScan.begin(search, memories)
-                        : new KeywordScan(search, memories, searchScan, keywordRanking, sink::checkDeadline);
+                        : new KeywordScan(
+                                search, memories, searchScan, keywordRanking, sink::offerWork, sink::checkDeadline);
             }
         };
     }

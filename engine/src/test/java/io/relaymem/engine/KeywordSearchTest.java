@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.query.SharedWork;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -119,7 +123,7 @@ final class KeywordSearchTest {
 
     @Test
     void searchThatTimesOutKeepsWhatItHasIndexed() {
-        storeNumberedMemories("n", 20_000, 1);
+        storeNumberedMemories("n", 50_000, 1);
         RecallRequest search = createSearch("n", "17", new float[0]);
         long previousBytes = getOffHeapBytes();
 
@@ -131,6 +135,25 @@ final class KeywordSearchTest {
         }
 
         assertThat(driver.recall(search).getIds()).containsExactly("m17");
+    }
+
+    @Test
+    void helpersBuildTheSameIndex() {
+        storeNumberedMemories("n", 20_000, 4);
+        List<CompletableFuture<Void>> helpers = new ArrayList<>();
+        RecallResult result = new RecallResult() {
+            @Override
+            public void offerWork(SharedWork work) {
+                AtomicInteger stepCount = new AtomicInteger();
+                work.runSteps(() -> stepCount.incrementAndGet() > 1);
+                helpers.add(CompletableFuture.runAsync(() -> work.runSteps(() -> false)));
+            }
+        };
+
+        driver.engine.recall(createSearch("n", "0 5000 10000 15000 19999", new float[0]), result);
+
+        assertThat(helpers).isNotEmpty().allSatisfy(CompletableFuture::join);
+        assertThat(result.getIds()).containsExactly("m19999", "m15000", "m10000", "m5000", "m0");
     }
 
     @Test

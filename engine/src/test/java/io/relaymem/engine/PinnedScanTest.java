@@ -185,7 +185,7 @@ final class PinnedScanTest {
         if (namespace != NULL
                 && generator.nextRecall() instanceof RecallRequest.Search search
                 && search.query() != null) {
-            Scan scan = new KeywordScan(search, memories, new SearchScan(), new Bm25Ranking(), () -> {});
+            Scan scan = new KeywordScan(search, memories, new SearchScan(), new Bm25Ranking(), _ -> {}, () -> {});
             scan.setExpiryTimeMs(memories.getExpiryTimeMs(namespace));
             assertThat(scan.runStep(namespace, state.getAppliedIndex())).isFalse();
             checkInterruptedScan(search, scan, namespace, interruption);

@@ -73,9 +73,9 @@ public final class KeywordIndexes implements AutoCloseable {
         return indexesByNamespace.computeIfAbsent(namespace, _ -> new KeywordIndex(byteCount));
     }
 
-    /** Returns whether an index with {@code contents} may grow, if necessary in place of all others. */
-    boolean canGrow(KeywordIndex.Contents contents) {
-        return contents.countBytes() < maxBytes.getAsLong();
+    /** Returns the size that one index may reach, if necessary in place of all others. */
+    long getMaxBytes() {
+        return maxBytes.getAsLong();
     }
 
     /** Removes the least recently used indexes other than {@code retainedIndex} while a limit is exceeded. */

@@ -1,14 +1,18 @@
 package io.relaymem.engine.keyword;
 
+import static io.relaymem.engine.keyword.SegmentBatches.MAX_BATCH_BYTES;
+import static io.relaymem.engine.keyword.SegmentBatches.measureRecord;
+
 import io.relaymem.engine.keyword.KeywordIndex.Contents;
+import io.relaymem.engine.query.SharedWork;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.Pin;
 import io.relaymem.engine.store.VersionIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  * the newer records under a pin, and offers the result to later searches. Searches never wait for each other.
  */
 public final class KeywordView implements AutoCloseable {
-    /** The size of the records of a new segment, by {@link #measureRecord}. It bounds the heap, and takes 2 to 20 ms. */
-    private static final int MAX_BATCH_BYTES = 256 << 10;
+    /** A view indexes at most this many batches, so that a search that times out loses little. */
+    private static final int MAX_BATCH_COUNT = 8;
+
+    /** A segment of words that all differ is about this many times as large as its text. */
+    private static final int MAX_EXPANSION = 6;
 
     /** Analyzing a smaller namespace for each search is quick enough to do without an index. */
     private static final int MIN_INDEXED_BYTES = 1 << 10;
 
-    private static final int RECORD_OVERHEAD_BYTES = 32;
     private static final double ANALYSIS_NANOS_PER_BYTE = 20;
     private static final double MERGE_NANOS_PER_WEIGHT = 10;
 
@@ -51,8 +57,10 @@ public final class KeywordView implements AutoCloseable {
             totalLength += segment.getLiveLength();
         }
         merge = SegmentMerge.findMerge(segments);
-        publishesNewRecords = index != null && indexes.canGrow(baseContents);
-        isComplete = collectNewRecords(namespace, publishesNewRecords ? MAX_BATCH_BYTES : Long.MAX_VALUE);
+        long freeBytes = indexes.getMaxBytes() - baseContents.countBytes();
+        publishesNewRecords = index != null && freeBytes > 0;
+        long maxBytes = Math.clamp(freeBytes / MAX_EXPANSION, MAX_BATCH_BYTES, MAX_BATCH_COUNT * MAX_BATCH_BYTES);
+        isComplete = collectNewRecords(namespace, publishesNewRecords ? maxBytes : Long.MAX_VALUE);
     }
 
     /** Returns a rough estimate of the time to analyze and index, or any value from {@code maxNanos} on. Requires the lock. */
@@ -77,7 +85,7 @@ public final class KeywordView implements AutoCloseable {
     }
 
     /** Runs the merge that is due, and indexes the new records. The caller has the pin and no lock. */
-    public void updateSegments(long[] queryTerms, Runnable deadlineCheck) {
+    public void updateSegments(long[] queryTerms, Consumer<SharedWork> workOffer, Runnable deadlineCheck) {
         if (merge != null) {
             List<Segment> sources = segments.subList(merge.start(), merge.end());
             Segment merged = SegmentMerge.mergeSegments(sources, stamp);
@@ -87,17 +95,15 @@ public final class KeywordView implements AutoCloseable {
                 sources.add(merged);
             }
         }
-        LongSet selectedTerms = publishesNewRecords || newRecords.isEmpty() ? null : new LongOpenHashSet(queryTerms);
-        for (int start = 0, end; start < newRecords.size(); start = end) {
-            long batchBytes = 0;
-            for (end = start; end < newRecords.size() && batchBytes < MAX_BATCH_BYTES; end++) {
-                batchBytes += measureRecord(newRecords.getLong(end));
-            }
-            segments.add(SegmentBuilder.buildSegment(newRecords.subList(start, end), selectedTerms));
-            totalLength += segments.getLast().getLiveLength();
-            if (!publishesNewRecords) {
-                deadlineCheck.run();
-            }
+        int firstNewSegment = segments.size();
+        if (publishesNewRecords && !newRecords.isEmpty()) {
+            new SegmentBatches(newRecords, null).buildSegments(workOffer, () -> {}, segments);
+        } else if (!newRecords.isEmpty()) {
+            new SegmentBatches(newRecords, new LongOpenHashSet(queryTerms))
+                    .buildSegments(workOffer, deadlineCheck, segments);
+        }
+        for (int i = firstNewSegment; i < segments.size(); i++) {
+            totalLength += segments.get(i).getLiveLength();
         }
     }
 
@@ -132,10 +138,6 @@ public final class KeywordView implements AutoCloseable {
     /** Returns the number of terms in all records, including the expired ones. */
     long getTotalLength() {
         return totalLength;
-    }
-
-    private static int measureRecord(long record) {
-        return RECORD_OVERHEAD_BYTES + MemoryRecord.getTextLength(record);
     }
 
     /** Returns the size of the records that {@code contents} lacks, or any value from {@code maxBytes} on. */

@@ -19,12 +19,17 @@ import org.jspecify.annotations.Nullable;
 /** Turns text into the 64-bit hashes of its terms. One thread reuses an instance. */
 final class TermHasher {
     private static final int CACHED_WORD_COUNT = 1 << 17;
+    private static final int WORDS_PER_BATCH = 64;
     private static final ThreadLocal<TermHasher> CURRENT = ThreadLocal.withInitial(() -> new TermHasher(loadTables()));
 
     /** Loading them takes about 0.3 s, so a node does it only when it is first searched by text. */
     private static volatile @Nullable Tables sharedTables;
 
     private final WordAnalyzer analyzer = new WordAnalyzer();
+    private final int[] wordStarts = new int[WORDS_PER_BATCH];
+    private final int[] wordLengths = new int[WORDS_PER_BATCH];
+    private final long[] wordHashes = new long[WORDS_PER_BATCH];
+    private final long[] cachedTerms = new long[WORDS_PER_BATCH];
     private final Hasher64 hasher;
     private final long[] cache;
     private final LongSet stopTerms;
@@ -63,30 +68,43 @@ final class TermHasher {
 
     /** Appends the terms of the first {@code length} bytes of the UTF-8 {@code text}. */
     void hashText(byte[] text, int length, LongArrayList terms) {
-        for (int start = 0, end; start < length; start = end + 1) {
-            end = start;
-            while (end < length && Byte.toUnsignedInt(text[end]) > ' ') {
-                end++;
+        for (int start = 0; start < length; ) {
+            int wordCount = 0;
+            for (int end; start < length && wordCount < WORDS_PER_BATCH; start = end + 1) {
+                end = start;
+                while (end < length && Byte.toUnsignedInt(text[end]) > ' ') {
+                    end++;
+                }
+                if (end > start) {
+                    wordStarts[wordCount] = start;
+                    wordLengths[wordCount] = end - start;
+                    wordHashes[wordCount++] = hasher.hashBytesToLong(text, start, end - start);
+                }
             }
-            if (end > start) {
-                hashWord(text, start, end - start, terms);
+            // The cache misses of one short loop overlap.
+            for (int i = 0; i < wordCount; i++) {
+                cachedTerms[i] = cache[findEntry(wordHashes[i]) + 1];
+            }
+            for (int i = 0; i < wordCount; i++) {
+                if ((cache[findEntry(wordHashes[i])] ^ cachedTerms[i]) == wordHashes[i]) {
+                    terms.add(cachedTerms[i]);
+                } else {
+                    analyzeWord(new String(text, wordStarts[i], wordLengths[i], UTF_8), wordHashes[i], terms);
+                }
             }
         }
     }
 
-    private void hashWord(byte[] text, int start, int length, LongArrayList terms) {
-        long wordHash = hasher.hashBytesToLong(text, start, length);
-        int entry = 2 * ((int) wordHash & (CACHED_WORD_COUNT - 1));
-        long cachedTerm = cache[entry + 1];
-        if ((cache[entry] ^ cachedTerm) == wordHash) {
-            terms.add(cachedTerm);
-            return;
-        }
+    private static int findEntry(long wordHash) {
+        return 2 * ((int) wordHash & (CACHED_WORD_COUNT - 1));
+    }
+
+    private void analyzeWord(String word, long wordHash, LongArrayList terms) {
         int previousCount = terms.size();
-        analyzer.analyzeWord(new String(text, start, length, UTF_8), term -> terms.add(hasher.hashCharsToLong(term)));
+        analyzer.analyzeWord(word, term -> terms.add(hasher.hashCharsToLong(term)));
         if (terms.size() == previousCount + 1) {
-            cache[entry] = wordHash ^ terms.topLong();
-            cache[entry + 1] = terms.topLong();
+            cache[findEntry(wordHash)] = wordHash ^ terms.topLong();
+            cache[findEntry(wordHash) + 1] = terms.topLong();
         }
     }
 

@@ -10,6 +10,7 @@ import io.relaymem.engine.store.Tags;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class KeywordScan implements Scan {
     private final RecallRequest.Search request;
     private final MemoryStore memories;
     private final Runnable deadlineCheck;
+    private final Consumer<SharedWork> workOffer;
     private final @Nullable Scan vectorScan;
     private final Bm25Ranking ranking;
     private final TopRecords fusedRecords = new TopRecords();
@@ -42,7 +44,9 @@ public final class KeywordScan implements Scan {
             MemoryStore memories,
             SearchScan searchScan,
             Bm25Ranking ranking,
+            Consumer<SharedWork> workOffer,
             Runnable deadlineCheck) {
+        this.workOffer = workOffer;
         this.ranking = ranking;
         this.request = request;
         this.memories = memories;
@@ -166,7 +170,7 @@ public final class KeywordScan implements Scan {
 
     private void rankByKeywords(KeywordView keywords) {
         long[] terms = KeywordView.analyzeQuery(Objects.requireNonNull(request.query()));
-        keywords.updateSegments(terms, deadlineCheck);
+        keywords.updateSegments(terms, workOffer, deadlineCheck);
         if (!keywords.isComplete()) {
             return;
         }

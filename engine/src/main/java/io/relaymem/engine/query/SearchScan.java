@@ -132,7 +132,7 @@ public final class SearchScan implements Scan {
             shared = new SharedSearch(
                     pin, Objects.requireNonNull(request), Objects.requireNonNull(memories), sharedCursor);
         }
-        return shared;
+        return shared.getWork();
     }
 
     @Override

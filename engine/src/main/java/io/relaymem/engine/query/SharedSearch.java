@@ -4,12 +4,11 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Pin;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
-/** Lets other threads run steps of a {@link SearchScan}, each with its own best records. See journal/parallel-search.md. */
-final class SharedSearch implements SharedWork {
+/** Lets other threads run steps of a {@link SearchScan}, each with its own best records. */
+final class SharedSearch {
     private static final ThreadLocal<SearchScan> SCANS = ThreadLocal.withInitial(SearchScan::new);
 
     private final Pin pin;
@@ -17,14 +16,12 @@ final class SharedSearch implements SharedWork {
     private final MemoryStore memories;
     private final SearchCursor cursor;
 
-    /** Its parties are the search's own thread and the active helpers. It terminates when all have left. */
-    private final Phaser threads = new Phaser(1);
+    private final HelperGroup helpers = new HelperGroup(this::runSteps);
 
     /** A score that {@code k} results reach, so no thread needs a record below it. */
     private final AtomicInteger minScore = new AtomicInteger(Integer.MIN_VALUE);
 
     private final LongArrayList foundRecords = new LongArrayList();
-    private volatile boolean isClosed;
 
     SharedSearch(Pin pin, RecallRequest.Search request, MemoryStore memories, SearchCursor cursor) {
         this.pin = pin;
@@ -33,28 +30,8 @@ final class SharedSearch implements SharedWork {
         this.cursor = cursor;
     }
 
-    @Override
-    public void runSteps(BooleanSupplier mustYield) {
-        if (threads.register() < 0) {
-            return;
-        }
-        try {
-            SearchScan scan = SCANS.get();
-            scan.begin(request, memories).setExpiryTimeMs(pin.getExpiryTimeMs());
-            scan.joinSearch(this, cursor);
-            for (boolean isComplete = false; !isComplete && !isClosed && !mustYield.getAsBoolean(); ) {
-                pin.getShard().lockRead();
-                try {
-                    isComplete = scan.runPinnedStep(pin);
-                } finally {
-                    pin.getShard().unlockRead();
-                }
-                scan.testDeferredRecords();
-            }
-            addRecords(scan.getResults());
-        } finally {
-            threads.arriveAndDeregister();
-        }
+    SharedWork getWork() {
+        return helpers;
     }
 
     /** Contributes a thread's lowest score of a result, and returns the highest such score of all threads. */
@@ -64,9 +41,24 @@ final class SharedSearch implements SharedWork {
 
     /** Waits until no helper uses the pin, and returns their best records. The caller holds no lock, and calls it once. */
     LongArrayList finishSearch() {
-        isClosed = true;
-        threads.awaitAdvance(threads.arriveAndDeregister());
+        helpers.finishWork();
         return foundRecords;
+    }
+
+    private void runSteps(BooleanSupplier mustYield) {
+        SearchScan scan = SCANS.get();
+        scan.begin(request, memories).setExpiryTimeMs(pin.getExpiryTimeMs());
+        scan.joinSearch(this, cursor);
+        for (boolean isComplete = false; !isComplete && !mustYield.getAsBoolean(); ) {
+            pin.getShard().lockRead();
+            try {
+                isComplete = scan.runPinnedStep(pin);
+            } finally {
+                pin.getShard().unlockRead();
+            }
+            scan.testDeferredRecords();
+        }
+        addRecords(scan.getResults());
     }
 
     private synchronized void addRecords(LongArrayList records) {

@@ -11,8 +11,9 @@ public final class RecallWorkers {
 
     static final int THREAD_COUNT = MAX_THREADS_PER_NAMESPACE + 2;
 
-    /** The helpers of a long scan leave one CPU to the event loops. */
-    private static final int MAX_BUSY_THREAD_COUNT = Runtime.getRuntime().availableProcessors() - 1;
+    /** The helpers of a long scan leave one CPU to the event loops, and one worker to the next recall. */
+    private static final int MAX_BUSY_THREAD_COUNT =
+            Math.min(THREAD_COUNT, Runtime.getRuntime().availableProcessors()) - 1;
 
     final WorkerPool pool;
     final WorkerQueue queue = new WorkerQueue(THREAD_COUNT, MAX_THREADS_PER_NAMESPACE, MAX_BUSY_THREAD_COUNT);
