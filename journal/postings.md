@@ -68,3 +68,11 @@ The random test of `PostingsTest` passed with `relocateRecord` removed: its writ
 - Ranges and times have no index, and two conditions are not intersected.
 - Postings stay until their namespace is deleted or the node restarts. A 17th field gets none.
 - They do not count towards `max-memory`.
+
+## Later: a bound, and smaller namespaces
+
+An array of 60 unique values takes five times its memory's size in postings, so they now have a budget of a quarter of `max-memory`. The field that grows beyond it is freed
+in the steps of its build, and is not built again: rebuilding it would only repeat that.
+
+Through the network, a filter that matches 0.1% of 1,000 memories with 1,536 dimensions took 613 µs of CPU, against 263 without a filter and 101 in PostgreSQL. The cutoff never rises, so the search
+refined and parsed every record. Metadata keys now get postings from 256 memories on. Tags still need 4,096, because the main job's lists would otherwise build them.

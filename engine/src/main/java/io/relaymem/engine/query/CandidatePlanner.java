@@ -166,7 +166,9 @@ final class CandidatePlanner {
     }
 
     private @Nullable Union planTerms(String fieldName, Supplier<Postings.TermReader> reader, LongStream terms) {
-        if (!isLarge(namespace)) {
+        int minMemoryCount =
+                fieldName.equals(TAGS_FIELD) ? Postings.MIN_MEMORY_COUNT : Postings.MIN_METADATA_MEMORY_COUNT;
+        if (Namespace.getMemoryCount(namespace) < minMemoryCount) {
             return null;
         }
         FieldPostings field = memories.getPostings().findField(namespace, fieldName);

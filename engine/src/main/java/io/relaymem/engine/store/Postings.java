@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * writer then builds it in small steps. They change no result, so each node has its own, and no snapshot holds them.
  */
 public final class Postings {
-    /** Testing every record of a smaller namespace takes at most about a millisecond. */
+    /** In a smaller namespace, the signatures find a tag quickly enough. */
     public static final int MIN_MEMORY_COUNT = 4_096;
+
+    /** The threshold for a metadata key, which a scan has to parse in each record. */
+    public static final int MIN_METADATA_MEMORY_COUNT = 256;
 
     static final int RECORDS_PER_IDLE_STEP = 128;
 
@@ -30,7 +33,10 @@ public final class Postings {
     private static final int MAX_FIELDS_PER_NAMESPACE = 16;
 
     /** With the limit above, this bounds the heap. */
-    private static final int MAX_NAMESPACE_COUNT = 256;
+    private static final int MAX_NAMESPACE_COUNT = 1_024;
+
+    /** The rest is reserved for namespaces from {@link #MIN_MEMORY_COUNT} memories on. */
+    private static final int MAX_SMALL_NAMESPACE_COUNT = 768;
 
     private final Map<Long, List<FieldPostings>> fieldsByNamespace = new ConcurrentHashMap<>();
     private final Queue<FieldPostings> incompleteFields = new ConcurrentLinkedQueue<>();
@@ -69,8 +75,11 @@ public final class Postings {
     /** Queues a field for its build, and returns false if it is present or a limit is reached. */
     synchronized boolean addField(long namespace, String name, TermReader reader) {
         List<FieldPostings> fields = new ArrayList<>(getFields(namespace));
+        int maxNamespaceCount = Namespace.getMemoryCount(namespace) < MIN_MEMORY_COUNT
+                ? MAX_SMALL_NAMESPACE_COUNT
+                : MAX_NAMESPACE_COUNT;
         boolean isFull = fields.isEmpty()
-                ? fieldsByNamespace.size() >= MAX_NAMESPACE_COUNT
+                ? fieldsByNamespace.size() >= maxNamespaceCount
                 : fields.size() >= MAX_FIELDS_PER_NAMESPACE;
         if (isFull || budget.isExceeded() || findField(namespace, name) != null) {
             return false;

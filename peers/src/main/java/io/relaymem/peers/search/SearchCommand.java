@@ -94,6 +94,9 @@ public final class SearchCommand implements Callable<Integer> {
                     namespaceCount, memoryCount, dimension, (System.nanoTime() - startNanos) / 1e9);
             timeSearches(system, data, /* isFiltered= */ false);
             timeSearches(system, data, /* isFiltered= */ true);
+            printLine(
+                    "The servers' processes have %,d MiB resident",
+                    new ResourceMonitor(system::listProcessIds).sampleUsage().targetResidentBytes() >> 20);
         } finally {
             FileUtils.deleteQuietly(directory.toFile());
         }
