@@ -138,7 +138,7 @@ A second run of the second column had 1.4% of steal time, 7.22 packets, and a re
 - **Shared near requests: 0.46.** A round waits 1.5 ms for another zone, so its request within the zone can leave up to 1.3 ms later, and serve the rounds that start meanwhile. That needed one new rule: a reply
   counts for every earlier round. Waiting for 90% of the difference instead of 66% gave 6.84 packets, and a median of 2.90 ms with 1.7% of steal time.
 - **Entries at once to only the two nearest followers: 0.27. Rejected.** The others got them with a barrier reply or after 7.5 ms. Every write then needs three particular disks, and a slow one costs each
-  write that delay. The one disk of this machine cannot show that. It was a throwaway patch, and is in no commit.
+  write that delay. The one disk of this machine cannot show that. Commit 1c65c6c2 has a tidied form of the measured patch, and 96655a37 removes it.
 - **Wrong guess: that the bare acknowledgements followed the commit positions**, which arrive unanswered after the entries. They hardly fell. Linux acknowledges every second unanswered segment when it is read, so the likely source is
   the replies of overlapping rounds. That was not traced.
 - **A reply that is also the next request was not built.** A request can join a reply only by waiting for one, or a reply by waiting for a request. Each link carries about one message a millisecond, so waiting 0.2 ms saves at most

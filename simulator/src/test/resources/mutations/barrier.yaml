@@ -122,3 +122,11 @@
     - in: consensus.replication.FollowerStream
       from: "peers.hasHint(followerId, Envelope.ACCEPTS_LATE_COMMITS)"
       to: "true"
+
+- name: busy_node_does_not_pause
+  rule: A busy node lets its rounds grow
+  test: scenario.BarrierRoundsTest#busyNodesSendFewerBarrierMessages
+  edits:
+    - in: consensus.read.RoundPolicy
+      from: "return state.isBusy() ?"
+      to: "return false ?"

@@ -374,6 +374,14 @@ public final class Replica {
         state.setAcceptsClients(acceptsClients);
     }
 
+    /**
+     * While the host serves a high rate, batches of writes and barrier rounds wait a little to grow, which saves CPU time. At a low
+     * rate, that would limit a client that pipelines. See journal/tail-at-high-rates.md.
+     */
+    public void setBusy(boolean isBusy) {
+        state.setBusy(isBusy);
+    }
+
     /** Tells the peers whether the host finds this node slow. It only makes a transfer prefer other successors. */
     public void setImpaired(boolean isImpaired) {
         peers.setOwnHint(Envelope.IMPAIRED, isImpaired);

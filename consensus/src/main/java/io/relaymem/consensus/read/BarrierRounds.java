@@ -116,7 +116,8 @@ final class BarrierRounds {
         finishRounds(consumer);
         long delayNanos = Long.MAX_VALUE;
         if (!nextRoundReads.isEmpty() && activeRounds.size() < MAX_ROUND_COUNT) {
-            delayNanos = activeRounds.isEmpty() ? 0 : policy.getOverlapDelayNanos(nowNanos);
+            delayNanos = Math.max(
+                    policy.getPauseNanos(nowNanos), activeRounds.isEmpty() ? 0 : policy.getOverlapDelayNanos(nowNanos));
             if (delayNanos == 0) {
                 startRound(nowNanos);
                 finishRounds(consumer);
@@ -139,7 +140,7 @@ final class BarrierRounds {
         ActiveRound round = new ActiveRound(new EndBarrierRound(state, ++lastRoundId), nextRoundReads, nowNanos);
         nextRoundReads = new ArrayList<>(round.reads.size());
         activeRounds.add(round);
-        policy.onRoundStarted(nowNanos);
+        policy.onRoundStarted(round.reads.size(), nowNanos);
         selectNodes(round, policy.selectNodes(round.reads.size()), nowNanos);
     }
 

@@ -34,9 +34,13 @@ final class RoundPolicy {
     /** The share of a near peer's lead that its request waits. The rest covers jitter and a late timer. */
     private static final int DEFERRAL_PERCENT = 66;
 
+    private static final long BUSY_PAUSE_NANOS_PER_READ = 20_000;
+    private static final long MAX_BUSY_PAUSE_NANOS = 500_000;
+
     private final ReplicaState state;
     private final RoundTrips roundTrips;
     private long lastStartNanos;
+    private long busyPauseNanos;
     private int fastestNodeMask = ALL_NODES;
 
     RoundPolicy(ReplicaState state, RoundTrips roundTrips) {
@@ -45,7 +49,13 @@ final class RoundPolicy {
         this.lastStartNanos = state.getContext().getNowNanos();
     }
 
-    void onRoundStarted(long nowNanos) {
+    /** Returns the nanoseconds until a busy node may start a round, even with none in flight. */
+    long getPauseNanos(long nowNanos) {
+        return state.isBusy() ? Math.max(0, lastStartNanos + busyPauseNanos - nowNanos) : 0;
+    }
+
+    void onRoundStarted(int readCount, long nowNanos) {
+        busyPauseNanos = Math.min(MAX_BUSY_PAUSE_NANOS, BUSY_PAUSE_NANOS_PER_READ * readCount);
         lastStartNanos = nowNanos;
     }
 
@@ -61,7 +71,8 @@ final class RoundPolicy {
 
     /** Returns the mask of the nodes to ask first. The leader's reply spares a recall the wait for a commit. */
     int selectNodes(int readCount) {
-        if (readCount >= MIN_BROADCAST_READ_COUNT || roundTrips.getMinMajorityNanos() > MAX_FAST_ROUND_TRIP_NANOS) {
+        if ((readCount >= MIN_BROADCAST_READ_COUNT && !state.isBusy())
+                || roundTrips.getMinMajorityNanos() > MAX_FAST_ROUND_TRIP_NANOS) {
             return ALL_NODES;
         }
         return fastestNodeMask | (1 << state.getLayer(state.getEnd().layer()).getLeaderId());

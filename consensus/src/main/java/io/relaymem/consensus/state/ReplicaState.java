@@ -46,6 +46,7 @@ public final class ReplicaState {
     private long storeFailureEndNanos;
     private boolean legacyQuorumObserved;
     private boolean stopping;
+    private boolean busy;
     private boolean acceptsClients = true;
 
     /** Starts from recovered state, all of which is durable. */
@@ -118,6 +119,14 @@ public final class ReplicaState {
 
     public boolean isStopping() {
         return stopping;
+    }
+
+    public boolean isBusy() {
+        return busy;
+    }
+
+    public void setBusy(boolean value) {
+        busy = value;
     }
 
     public void setAcceptsClients(boolean acceptsClients) {

@@ -37,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteRouter {
     private static final int MAX_WAITING_COUNT = 1 << 18;
-    /** A batch of this many writes gains little from growing, so it does not wait for the previous one's commit. */
-    private static final int FULL_BATCH_COUNT = 128;
 
     private static final int MAX_FORWARDING_INCARNATIONS = 64;
 
@@ -173,7 +171,7 @@ public final class WriteRouter {
         long confirmedRound = timeConfirmation.getConfirmedRound();
         long roundDelayNanos = timeConfirmation.startRoundIfDue(nowNanos);
         timeWaits.releaseWrites(confirmedRound, held);
-        long remainingNanos = held.size() >= FULL_BATCH_COUNT ? 0 : pacer.getDelayNanos(nowNanos);
+        long remainingNanos = pacer.getDelayNanos(held.size(), state.isBusy(), nowNanos);
         if (remainingNanos > 0) {
             return Math.min(remainingNanos, roundDelayNanos);
         }
@@ -371,6 +369,7 @@ public final class WriteRouter {
             leaders.apply(layer).appendWrites(batch);
             batchEnd = log.getEnd();
             pacer.onBatchAppended(batchEnd.index(), nowNanos);
+            pacer.recordBatchSize(batch.size());
         }
     }
 

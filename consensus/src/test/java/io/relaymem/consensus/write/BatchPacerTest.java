@@ -34,6 +34,17 @@ class BatchPacerTest {
     }
 
     @Test
+    void busyNodePausesInProportionToTheLastBatchUnlessTheNextIsFull() {
+        pacer.recordBatchSize(10);
+        pacer.observeCommit(5, 0, 20_000);
+        assertThat(pacer.getDelayNanos(1, false, 20_000)).isZero();
+        assertThat(pacer.getDelayNanos(511, true, 20_000)).isEqualTo(400_000);
+        assertThat(pacer.getDelayNanos(512, true, 20_000)).isZero();
+        pacer.recordBatchSize(1_000);
+        assertThat(pacer.getDelayNanos(1, true, 20_000)).isEqualTo(2_500_000);
+    }
+
+    @Test
     void overlappingBatchDoesNotRestartTheMeasurement() {
         pacer.onBatchAppended(6, 25_000);
         pacer.observeCommit(5, ROUND_TRIP_NANOS, 33_000);

@@ -56,6 +56,14 @@ public final class RandomActivity {
                 new MassExpiry(cluster, schedule, requestRandom)::submitRequest);
     }
 
+    /** Marks random nodes as busy or not, until the faults end. */
+    void startBusyPhases() {
+        schedule.runRepeatedly(cluster.getSettings().timeouts().heartbeatNanos(), () -> {
+            boolean isBusy = random.nextBoolean();
+            schedule.drawNode().callReplica(replica -> replica.setBusy(isBusy));
+        });
+    }
+
     /** Adds the {@link RequestIdFaults}, whose late retries follow the liveness check. */
     public void enableRequestIdFaults(long seed) {
         RequestIdFaults requestIdFaults = new RequestIdFaults(script, seed);

@@ -151,6 +151,9 @@ public final class RandomRun {
         if (Math.floorMod(seed, 10) == 3) {
             activity.startMassExpiry(new SeededRandom(~seed));
         }
+        if (Math.floorMod(seed, 31) == 0) {
+            activity.startBusyPhases();
+        }
         int coarsePercent = random.drawChoice(0, 0, 50, 100, 100);
         int lengthFactor = random.drawEvent(20) ? 5 : 1;
         if (coarsePercent > 0) {

@@ -90,6 +90,16 @@ class BarrierRoundsTest extends Scenario {
     }
 
     @Test
+    void busyNodesSendFewerBarrierMessages() {
+        script.enterRaftPhase(A);
+        script.getCluster().getNodes().forEach(node -> node.callReplica(replica -> replica.setBusy(true)));
+        OpenLoopLoad load = new OpenLoopLoad(script, 0);
+        load.runRequests(A, 300_000, 3_000);
+        assertThat((double) load.barrierMessageCount / load.recallNanos.size()).isLessThan(0.25);
+        assertThat(getPercentile(load.recallNanos, 99)).isLessThan(MILLISECOND);
+    }
+
+    @Test
     void sequentialRecallsDoNotWaitForTheInterval() {
         script.enterRaftPhase(A);
 
