@@ -293,10 +293,6 @@ public final class ClientCore {
         }
     }
 
-    boolean sendsFullBatches() {
-        return pacer.isActive();
-    }
-
     Connector getConnector() {
         return connector;
     }

@@ -65,7 +65,7 @@ final class FlushPacer {
     }
 
     /** Returns whether the client has enough requests to fill batches. */
-    boolean isActive() {
+    private boolean isActive() {
         return rateHigh && peakPendingCount >= MIN_PEAK_COUNT;
     }
 

@@ -88,7 +88,7 @@ final class NodeOutput {
 
     /**
      * Requests use the first connection that is not busy, because each further one can wake another of the node's loops.
-     * Full batches use the one with the fewest unanswered recalls, so that a slow loop gets less. Connections that cannot
+     * If all are, the one with the fewest unanswered recalls is used, so that a slow loop gets less. Connections that cannot
      * batch take turns, as do equal ones.
      */
     private Connection findPreferredConnection() {
@@ -96,11 +96,9 @@ final class NodeOutput {
         if (core.getOptions().pipelineDepth() == 1) {
             return best;
         }
-        if (!core.sendsFullBatches() || Variants.get(Variants.ONE, System.nanoTime()) == 1) {
-            for (Connection connection : connections) {
-                if (connection.isReady() && !connection.isBusy() && !connection.isFull()) {
-                    return connection;
-                }
+        for (Connection connection : connections) {
+            if (connection.isReady() && !connection.isBusy() && !connection.isFull()) {
+                return connection;
             }
         }
         for (Connection connection : availableConnections) {

@@ -4,7 +4,6 @@ package io.relaymem.client.core;
 public final class Variants {
     public static volatile long startNanos = System.nanoTime();
     static final long[] PROBES = parse("probes", "1");
-    static final long[] ONE = parse("one", "0");
 
     private static long[] parse(String name, String fallback) {
         return java.util.Arrays.stream(System.getProperty("v." + name, fallback).split(","))

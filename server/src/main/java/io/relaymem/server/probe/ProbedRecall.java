@@ -22,8 +22,13 @@ public final class ProbedRecall implements RecallGate {
     /** A commit that the leader can report to this recall's probe arrives within half a round trip, plus jitter. */
     private static final int COMMIT_TIMEOUT_ROUND_TRIP_PERCENT = 55;
 
-    private static final long COMMIT_TIMEOUT_MARGIN_NANOS =
-            TimeUnit.MICROSECONDS.toNanos(Long.getLong("v.margin", 400));
+    private static final long COMMIT_TIMEOUT_MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+
+    /**
+     * Replaces that margin on a fast network, where the jitter is a busy node's queueing, and a repeat costs more than the
+     * wait. See journal/client-batches.md.
+     */
+    private static final long SINGLE_ANSWER_MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(2_500);
 
     /** After a pause, the measured round trip can exceed a request's timeout. */
     private static final long MAX_COMMIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -34,6 +39,7 @@ public final class ProbedRecall implements RecallGate {
     private final long namespaceHash;
     private final long reportedIndex;
     private final long arrivalNanos;
+    private final long marginNanos;
     private long committedIndex;
     private boolean isCommitWaitOver;
     private int remainingProvisionalCount;
@@ -56,6 +62,7 @@ public final class ProbedRecall implements RecallGate {
         this.reportedIndex = view.getReportedIndex(namespaceHash);
         this.committedIndex = view.getCommittedIndex(namespaceHash);
         this.arrivalNanos = nowNanos;
+        this.marginNanos = repeats ? COMMIT_TIMEOUT_MARGIN_NANOS : SINGLE_ANSWER_MARGIN_NANOS;
         this.remainingProvisionalCount = repeats ? MAX_PROVISIONAL_COUNT : 0;
     }
 
@@ -103,7 +110,7 @@ public final class ProbedRecall implements RecallGate {
     private long computeCommitDeadlineNanos() {
         long commitTimeoutNanos = Math.min(
                 MAX_COMMIT_TIMEOUT_NANOS,
-                view.roundTripNanos() * COMMIT_TIMEOUT_ROUND_TRIP_PERCENT / 100 + COMMIT_TIMEOUT_MARGIN_NANOS);
+                view.roundTripNanos() * COMMIT_TIMEOUT_ROUND_TRIP_PERCENT / 100 + marginNanos);
         return arrivalNanos + commitTimeoutNanos;
     }
 
