@@ -69,6 +69,9 @@ final class Call {
     /** Whether the latest attempt of this write asks a follower to forward it to the leader. */
     boolean forwarded;
 
+    /** Whether this write counts against the window of a {@link WriteBacklog}. */
+    boolean releasedFromBacklog;
+
     @Nullable
     Refusal lastRefusal;
 

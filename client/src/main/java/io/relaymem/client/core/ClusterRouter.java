@@ -32,7 +32,9 @@ final class ClusterRouter {
     private final ProbePolicy probePolicy;
     private final ProbeSender probeSender;
     private final RecallConfirmer confirmer;
+    private final WriteBacklog writeBacklog = new WriteBacklog();
     private final LeaderTracker leaders;
+    private boolean waitsForLeader;
 
     /** Whether the core flushes this router and runs its timers. */
     boolean active;
@@ -80,6 +82,7 @@ final class ClusterRouter {
     }
 
     void removeQueuedCalls(Consumer<Call> action) {
+        writeBacklog.releaseAllCalls(leaderQueue::addLast);
         slowNamespaces.removeExcessCalls(0, anyNodeQueue::addLast);
         for (ArrayDeque<Call> queue : List.of(leaderQueue, anyNodeQueue)) {
             queue.forEach(action);
@@ -108,13 +111,20 @@ final class ClusterRouter {
     }
 
     private boolean hasQueuedCalls() {
-        return !leaderQueue.isEmpty() || !anyNodeQueue.isEmpty() || slowNamespaces.hasWaitingCalls();
+        return !leaderQueue.isEmpty()
+                || !writeBacklog.isEmpty()
+                || !anyNodeQueue.isEmpty()
+                || slowNamespaces.hasWaitingCalls();
     }
 
     /** Queues an attempt of {@code call} for the next {@link #flushCalls}. */
     void enqueueCall(Call call) {
         if (call.write && !core.getProtocol().isWriteForwarded()) {
-            leaderQueue.addLast(call);
+            if (call.lastNode == null) {
+                leaderQueue.addLast(call);
+            } else {
+                writeBacklog.addCall(call);
+            }
         } else if (!call.scan || !slowNamespaces.tryEnqueueCall(call)) {
             anyNodeQueue.addLast(call);
         }
@@ -131,7 +141,9 @@ final class ClusterRouter {
             planner.updateRanks(leader, nowNanos);
             planner.requireConnections(leader, nowNanos);
         }
-        drainQueue(leaderQueue, call -> selectWriteNode(call, nowNanos), nowNanos);
+        if (!leaderQueue.isEmpty() || !writeBacklog.isEmpty()) {
+            sendWrites(nowNanos);
+        }
         if (!anyNodeQueue.isEmpty() || slowNamespaces.hasWaitingCalls()) {
             probePolicy.beginFlush(nowNanos);
             hedgePolicy.setRoundTrip(Math.max(probePolicy.getRoundTripNanos(), ranking.getNearestNanos()));
@@ -150,6 +162,21 @@ final class ClusterRouter {
             leader.getOutput().flush();
         }
         nodes.forEach(node -> node.getOutput().flush());
+    }
+
+    private void sendWrites(long nowNanos) {
+        boolean hasLeader = leaders.findViableLeader(nowNanos) != null;
+        if (!hasLeader) {
+            writeBacklog.releaseAllCalls(leaderQueue::addLast);
+        } else if (waitsForLeader) {
+            leaderQueue.forEach(writeBacklog::addCall);
+            leaderQueue.clear();
+        }
+        waitsForLeader = !hasLeader;
+        if (!writeBacklog.isEmpty()) {
+            writeBacklog.releaseCalls(leaderQueue::addLast, nowNanos);
+        }
+        drainQueue(leaderQueue, call -> selectWriteNode(call, nowNanos), nowNanos);
     }
 
     /** Discards whatever an incomplete {@link #flushCalls} or {@link #runTimers} has left unsent. */
