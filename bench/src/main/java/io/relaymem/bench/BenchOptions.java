@@ -39,7 +39,7 @@ public final class BenchOptions {
     /** Above this, a thread is saturated, so the CPU that is otherwise left to the collector and the compiler gets one too. */
     private static final long MAX_RATE_PER_THREAD = 110_000;
 
-    private static final long API_RATE_PER_THREAD = 120_000;
+    private static final long API_RATE_PER_THREAD = 75_000;
     private static final long PLAIN_CLIENT_RATE_PER_THREAD = 25_000;
     private static final long INDEPENDENT_CLIENT_RATE_PER_THREAD = 2_000;
     private static final int CORES_PER_THREAD = 4;
@@ -198,8 +198,8 @@ public final class BenchOptions {
                 ? Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD)
                 : Math.max(1, cpus.generator().getCpuCount() - 1);
         if (workload.client() == ClientType.API) {
-            // The client's I/O threads need the other CPUs.
-            maxThreadCount = Math.ceilDiv(maxThreadCount, 2);
+            // The client's I/O threads need the other CPUs, and about two thirds as much time.
+            maxThreadCount = Math.ceilDiv(2 * maxThreadCount, 3);
         }
         if (rate == null) {
             // The compiler needs little once the threads are saturated.

@@ -50,12 +50,12 @@ class ProbedRecallTest {
             assertThat(recall.poll(0)).isEqualTo(RecallGate.Action.WAIT);
 
             committedWrites.raiseGlobalBound(1);
-            assertThat(recall.poll(MILLISECONDS.toNanos(1))).isEqualTo(RecallGate.Action.WAIT);
+            assertThat(recall.poll(MILLISECONDS.toNanos(3))).isEqualTo(RecallGate.Action.WAIT);
 
             // No probe of this recall can see a commit that arrives after the wait.
             committedWrites.raiseGlobalBound(2);
             engine.applyControl(1);
-            assertThat(recall.poll(MILLISECONDS.toNanos(2))).isEqualTo(RecallGate.Action.ANSWER);
+            assertThat(recall.poll(MILLISECONDS.toNanos(4))).isEqualTo(RecallGate.Action.ANSWER);
         }
     }
 }
