@@ -3,6 +3,8 @@
 **Problem.** LangGraph's store searches a prefix of namespaces, gives an item several vectors, refreshes TTLs on reads without reordering, and takes
 values and keys of any size. The API has none of these. A 107-line adapter took 862 ms for a prefix of 1,000 namespaces, and returned the wrong order after a refresh.
 
+[Prefix recalls](prefix-recalls.md) have since replaced the client's search of each namespace, which ae49a91e still has.
+
 ## Decisions
 
 | Question | Chosen | Rejected on paper |

@@ -77,3 +77,6 @@ The Java RESP client already worked with such a name.
 
 The client does not measure which nodes are near; it needs `zone`. `AsyncClient` does not probe, so a distant client pays two round trips.
 1,024 slow scans on one connection delay that client's other users.
+
+A later attempt at single writes found no hot spot: the largest function has 5% of the profile. Caching each namespace's slot, and removing one generator and two comprehensions, gave medians of 37.8, 37.7 and 35.4 µs of CPU
+against 41.4, 40.6 and 36.4 in alternating runs, which is within their spread, and was dropped. At 2966185d `remember` in 256 tasks had 73% of the raw pipeline at 64 dimensions, and `write_many` 113%.
