@@ -44,6 +44,8 @@ Python client, the TypeScript client and an MCP server meanwhile wrote and read 
 The last column also has a changed method: 1,000 calls of each read warm up the nodes. Sixty had left the listing uncompiled; in a loop of its own it fell from 0.61 to 0.35 ms with the call count alone.
 Its code changes were not timed singly. A profile gave normalizing the vector again for each namespace 9% of the search over 1,000; 41% is waiting for the 15 MB of records.
 
+Base64 vectors cut the Python client's CPU for a batch of 1,000 memories of 64 dimensions from 31 to 13 ms.
+
 **Four operations are still slower.**
 
 - A put without a vector, a delete and a get that refreshes a TTL wait for a quorum of disks. A bare `MEM.FORGET` took 0.93 ms on the two vCPUs, a `MEM.GET` 0.20, and one `fdatasync` 0.23.
