@@ -25,6 +25,7 @@ A namespace's size is at hand in its partition. A prefix spans all 16, and expir
 - A forget never runs alone: a long one at the limit would stop all other writes.
 
 `QuotaTest` compares an engine that interleaves partitions, frees at random and is restored from snapshots with one that applies entry by entry, and each total with a recount after every entry.
+It failed for each of six faults that were put into the code: no write runs alone, either kind of expiry is not subtracted, the bound is reset, forgets run alone, and expired bytes count.
 
 ## Counting requests
 

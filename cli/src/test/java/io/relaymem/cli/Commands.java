@@ -62,6 +62,13 @@ final class Commands {
         }
     }
 
+    /** Runs a command that fails midway, because no node that it starts can run. */
+    static void interruptAtNodeStart(Object... arguments) {
+        assertThat(runWithEnvironment(Map.of("RELAYMEM_NODE_JVM_OPTIONS", "-XX:+NoSuchOption"), arguments)
+                        .errorOutput())
+                .contains("exited");
+    }
+
     static List<String> buildJavaCommand(Object... arguments) {
         Stream<Object> prefix = Stream.of(
                 Path.of(System.getProperty("java.home"), "bin", "java"),

@@ -21,6 +21,7 @@ import io.relaymem.cluster.support.Polling;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.SlotRange;
+import io.relaymem.server.zone.Zones;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -64,11 +65,17 @@ class FleetGrowthTest {
         Commands.runCommand("quota", "set", "--dir", directory, "--prefix=u", "--max-total-bytes=1g")
                 .requireOutput();
         try (JavaClientLoad load = new JavaClientLoad(LocalCluster.open(directory.resolve("c1")))) {
-            killCommandAt("Adding cluster c2", "add-cluster");
+            Commands.interruptAtNodeStart("fleet", "add-cluster", "--dir", directory);
             JsonNode added = runFleet("add-cluster", "--json").requireJson().get("clusters");
             assertThat(added.findValuesAsText("name")).containsExactly("c1", "c2");
             assertThat(added.get(1).get("phase").asText()).isEqualTo("raft");
-            assertThat(added.get(1).get("tolerates_zone_loss").asBoolean()).isTrue();
+            assertThat(Zones.parseStatus(LocalCluster.open(directory.resolve("c2"))
+                                    .selectAdmin()
+                                    .getStatus()
+                                    .json())
+                            .zonesByNodeId()
+                            .values())
+                    .containsExactly("b", "c", "a");
             assertThat(readMap().clusters().getLast().getNode(1).respPort()).isEqualTo(basePort + 101);
             assertThat(Commands.runCommand("quota", "list", "--dir", directory.resolve("c2"))
                             .requireOutput())

@@ -12,7 +12,6 @@ import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.server.zone.Zones;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,7 @@ class MembershipCommandTest {
     }
 
     @Test
-    void clusterGrowsMovesANodeAndShrinksWhileItServes() throws IOException {
+    void clusterGrowsMovesANodeAndShrinksWhileItServes() {
         Commands.runCommand(
                         "fleet",
                         "up",
@@ -55,7 +54,7 @@ class MembershipCommandTest {
         Commands.assertOneLineError(runCluster("move-node", "--node=9"), "one of the members [1, 2, 3]");
 
         try (JavaClientLoad load = new JavaClientLoad(cluster)) {
-            Commands.killCommandAt("Adding node 4", "cluster", "add-node", "--dir", cluster.getDirectory());
+            Commands.interruptAtNodeStart("cluster", "add-node", "--dir", cluster.getDirectory());
             Commands.assertOneLineError(runCluster("move-node", "--node=1"), "the addition of node 4");
             assertThat(runCluster("add-node").errorOutput()).contains("4 voters tolerate no more failures than 3");
             assertMembers(Map.of(1, "a", 2, "b", 3, "c", 4, "a"));

@@ -85,7 +85,7 @@ class RemoteGrowthTest {
         Commands.assertOneLineError(runFleet("add-cluster", newHosts, command), "127.0.0.5 exited with status 1");
         Files.delete(fault);
         assertThat(runFleet("add-cluster", newHosts, command).requireOutput())
-                .contains("'install' for 1 hosts", "Clusters: 1 legacy, 1 raft");
+                .contains("'install' for 1 hosts", "Cluster c2 serves");
         runFleet("remove-cluster", "c1", command).requireOutput();
 
         assertThat(directory.resolve("machines/127.0.0.1/pid")).doesNotExist();

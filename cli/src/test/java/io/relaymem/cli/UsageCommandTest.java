@@ -98,13 +98,17 @@ class UsageCommandTest {
         }
         sendRecalls(1, "load/{b}local", 30);
 
-        JsonNode report =
-                runCommand("usage", "--prefix=load/", "--by=requests", "--json").requireJson();
-
-        assertThat(report.findValuesAsText("namespace")).containsExactly("load/{b}spread", "load/{b}local");
-        assertThat(client.getUsageClient().fetchBusiestNamespaces("load/", 1))
-                .singleElement()
-                .satisfies(usage -> assertThat(usage.requests()).isGreaterThanOrEqualTo(60));
+        // A report omits a node that does not serve at that moment.
+        Polling.waitUntil("the sums of the command", ClusterFixture.TIMEOUT, () -> {
+            JsonNode report = runCommand("usage", "--prefix=load/", "--by=requests", "--json")
+                    .requireJson();
+            return report.findValuesAsText("namespace").equals(List.of("load/{b}spread", "load/{b}local"));
+        });
+        Polling.waitUntil(
+                "the sums of the client",
+                ClusterFixture.TIMEOUT,
+                () -> client.getUsageClient().fetchBusiestNamespaces("load/", 1).stream()
+                        .anyMatch(usage -> usage.namespace().equals("load/{b}spread") && usage.requests() >= 60));
         JsonNode slots = postUntilSuccess(firstCluster.getAdmin(1), "/v1/usage/slots", "");
         assertThat(slots.get("requests")
                         .get(HashSlots.computeSlot("b".getBytes(UTF_8)))

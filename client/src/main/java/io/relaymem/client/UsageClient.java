@@ -8,16 +8,19 @@ import io.relaymem.client.core.ClusterLayout;
 import io.relaymem.client.core.Discovery;
 import io.relaymem.client.core.KnownClusters;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** Usage and quotas of all clusters of a {@link RelaymemClient}. Each method blocks, and opens its own connections. */
+/** Usage and quotas of all clusters of a {@link RelaymemClient}. Each method blocks, opens its own connections, and retries until the client's timeout. */
 public final class UsageClient {
     private static final int MAX_CONCURRENT_CONNECTIONS = 16;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     private final Supplier<List<ClusterLayout>> clusters;
     private final ClientOptions options;
@@ -74,9 +77,26 @@ public final class UsageClient {
     }
 
     private <T> List<T> mapClusters(Function<ClusterLayout, T> query) {
-        return clusters.get().stream()
-                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_CONNECTIONS, query))
+        long deadlineNanos = System.nanoTime() + options.timeout().toNanos();
+        return retryUntil(deadlineNanos, clusters).stream()
+                .gather(Gatherers.mapConcurrent(
+                        MAX_CONCURRENT_CONNECTIONS, cluster -> retryUntil(deadlineNanos, () -> query.apply(cluster))))
                 .toList();
+    }
+
+    private static <T> T retryUntil(long deadlineNanos, Supplier<T> query) {
+        while (true) {
+            try {
+                return query.get();
+            } catch (RequestException e) {
+                if (!e.getCode().isRetryable()
+                        || System.nanoTime() - deadlineNanos >= 0
+                        || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+                LockSupport.parkNanos(RETRY_DELAY.toNanos());
+            }
+        }
     }
 
     private List<JsonNode> queryEachNode(ClusterLayout cluster, String... command) {

@@ -156,7 +156,7 @@ final class Reindexer {
         } catch (RequestException e) {
             if (SemanticMemory.isConflict(e)) {
                 skipMemory(stored, "another client has changed or deleted it");
-            } else if (e.getCode() == ErrorCode.MEMORY_FULL || e.getCode() == ErrorCode.INVALID_ARGUMENT) {
+            } else if (e.getCode().isStorageLimit() || e.getCode() == ErrorCode.INVALID_ARGUMENT) {
                 skipMemory(stored, e.getCode() + ": " + e.getMessage());
             } else {
                 throw e;

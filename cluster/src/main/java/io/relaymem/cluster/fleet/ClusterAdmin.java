@@ -164,16 +164,25 @@ public record ClusterAdmin(
 
     /** Sends an idempotent request to each node that serves recalls, and returns their replies, of which there is at least one. */
     public List<JsonNode> postToServingNodes(String path, JsonNode body) {
+        return postToNodes(path, body, NodeStatus::servesRecalls);
+    }
+
+    /** Like {@link #postToServingNodes}, also to the nodes that answer but do not serve now. */
+    public List<JsonNode> postToLoadedNodes(String path, JsonNode body) {
+        return postToNodes(path, body, status -> !status.isLoading());
+    }
+
+    private List<JsonNode> postToNodes(String path, JsonNode body, Predicate<NodeStatus> isSelected) {
         return Polling.retryAdminCall(RETRY_TIMEOUT, () -> {
             ClusterHealth health = queryAnsweringCluster();
-            List<NodeStatus> serving =
-                    health.statuses().stream().filter(NodeStatus::servesRecalls).toList();
-            if (serving.isEmpty()) {
+            List<NodeStatus> selected =
+                    health.statuses().stream().filter(isSelected).toList();
+            if (selected.isEmpty()) {
                 throw new AdminException(ErrorCode.NO_QUORUM.name(), "no node serves recalls", true);
             }
             return ParallelTasks.mapAll(
-                    serving,
-                    serving.size(),
+                    selected,
+                    selected.size(),
                     status -> createClient(status.node(), () -> requireClusterId(health))
                             .post(path, body.toString())
                             .requireSuccess());

@@ -197,7 +197,7 @@ public final class MembershipEditor {
     /** A node that is down keeps its zones, and `fleet status` then warns of the difference. */
     private void sendZones(ZoneChange change) {
         if (change.zones() != null && !change.zones().isEmpty()) {
-            var _ = machines.openAdmin().postToServingNodes("/v1/zones", JsonFiles.toTree(change));
+            var _ = machines.openAdmin().postToLoadedNodes("/v1/zones", JsonFiles.toTree(change));
         }
     }
 

@@ -175,7 +175,7 @@ public final class FleetResizer {
         FleetQuotas.copyQuotas(source, target);
         List<String> drainedZones = Zones.parseStatus(status.json()).drainedZones();
         if (!drainedZones.isEmpty()) {
-            var _ = target.postToServingNodes("/v1/zones", JsonFiles.toTree(new ZoneChange(null, drainedZones)));
+            var _ = target.postToLoadedNodes("/v1/zones", JsonFiles.toTree(new ZoneChange(null, drainedZones)));
         }
     }
 

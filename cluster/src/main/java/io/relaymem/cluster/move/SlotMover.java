@@ -236,7 +236,7 @@ public final class SlotMover {
     private void requireNoOutdatedClients() {
         Set<String> hosts = ClusterAdmin.mapClusters(
                         clusters,
-                        cluster -> cluster.postToServingNodes(
+                        cluster -> cluster.postToLoadedNodes(
                                 "/v1/clients/outdated", JsonNodeFactory.instance.objectNode()))
                 .stream()
                 .flatMap(List::stream)
