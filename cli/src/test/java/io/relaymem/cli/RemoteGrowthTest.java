@@ -81,12 +81,14 @@ class RemoteGrowthTest {
 
         Commands.assertOneLineError(
                 runFleet("add-cluster", "--hosts=" + directory.resolve("old.txt")), "both use 127.0.0.1");
+        runFleet("set", "--vector-type=int8").requireOutput();
         Path fault = Files.createFile(directory.resolve("machines/127.0.0.5.broken"));
         Commands.assertOneLineError(runFleet("add-cluster", newHosts, command), "127.0.0.5 exited with status 1");
         Files.delete(fault);
         assertThat(runFleet("add-cluster", newHosts, command).requireOutput())
                 .contains("'install' for 1 hosts", "Cluster c2 serves");
         runFleet("remove-cluster", "c1", command).requireOutput();
+        assertThat(runFleet("set", "--max-memory=200m").requireOutput()).contains("vector-type int8");
 
         assertThat(directory.resolve("machines/127.0.0.1/pid")).doesNotExist();
         assertThat(directory.resolve("out/hosts/127.0.0.1")).doesNotExist();
