@@ -75,7 +75,7 @@ class FleetGrowthTest {
                                     .json())
                             .zonesByNodeId()
                             .values())
-                    .containsExactly("b", "c", "a");
+                    .containsExactly("a", "b", "c");
             assertThat(readMap().clusters().getLast().getNode(1).respPort()).isEqualTo(basePort + 101);
             assertThat(Commands.runCommand("quota", "list", "--dir", directory.resolve("c2"))
                             .requireOutput())
