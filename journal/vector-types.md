@@ -44,9 +44,13 @@ The records of one namespace are scattered, and this machine reads such 1 KB pie
 | Line by line across the vectors | 292 | 334 |
 | One queue of all lines | 266 | |
 
+## A consumer that depended on exact values
+
+The MCP server tags a memory with a hash of its vector, to notice another client's change. A rounded vector no longer matched, so on such a cluster it would have given no memory a score. Reading its code showed that; no engine test could.
+It now hashes the rounded vector. If only that hash differs, as after a change of the type, it embeds the text again and compares.
+
 ## What stands in the way
 
 - That scattering. Keeping a namespace's records together in the allocator would give up to 2.4 times.
 - At 64 dimensions the record's header costs as much as its vector: 76 µs against 11.
-- The kernels are not warmed up, so a node's first searches of a compact type take 0.3 to 0.5 s.
 - Existing memories are converted only by rewriting them.

@@ -20,9 +20,14 @@ record SettingsFiles(ClusterDirectory directory) {
         });
     }
 
-    /** A cluster that is added to a fleet takes its type from these options. */
+    /** A cluster that is added to a fleet takes its type from these options, and a node warms up the search of its file's type. */
     void storeVectorType(String vectorType) {
         directory.runLocked(() -> {
+            for (int nodeId : directory.readNodeIds()) {
+                ObjectNode config = JsonFiles.readFile(directory.getConfigFile(nodeId), ObjectNode.class);
+                config.withObjectProperty("settings").put("vector_type", vectorType);
+                JsonFiles.replaceFile(directory.getConfigFile(nodeId), config);
+            }
             ObjectNode content = JsonFiles.readFile(directory.getOptionsFile(), ObjectNode.class);
             content.withObjectProperty("options").put("vector_type", vectorType);
             JsonFiles.replaceFile(directory.getOptionsFile(), content);

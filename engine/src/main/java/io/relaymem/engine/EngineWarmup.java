@@ -6,6 +6,7 @@ import io.relaymem.api.Limits;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.engine.vector.VectorType;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -34,14 +35,17 @@ public final class EngineWarmup implements RecallSink {
     private final byte[] namespace = createName(0);
     private final int dimension;
 
-    private EngineWarmup(int dimension) {
+    private final VectorType vectorType;
+
+    private EngineWarmup(int dimension, VectorType vectorType) {
+        this.vectorType = vectorType;
         this.dimension = dimension;
     }
 
     /** Takes about a second of CPU time in a fresh JVM, and gives up waiting for the compiler after 1.5 s. */
-    public static void run(int dimension) {
+    public static void run(int dimension, VectorType vectorType) {
         // Every dimension runs the same methods.
-        EngineWarmup warmup = new EngineWarmup(Math.min(dimension, Limits.DEFAULT_DIMENSION / 4));
+        EngineWarmup warmup = new EngineWarmup(Math.min(dimension, Limits.DEFAULT_DIMENSION / 4), vectorType);
         try (MemoryEngine engine = new MemoryEngine(EngineOptions.of(warmup.dimension, Long.MAX_VALUE))) {
             for (int index = 1; index <= MEMORY_COUNT; index++) {
                 warmup.applyWrite(engine, index);
@@ -70,7 +74,8 @@ public final class EngineWarmup implements RecallSink {
         byte[] id = createName(index);
         Operation operation = new Operation.Remember(
                 id, id, List.of(id), createVector(), null, Operation.NO_TTL, Operation.ANY_VERSION);
-        ByteBuffer command = ByteBuffer.wrap(WriteCodec.encode(new WriteRequest(namespace, id, List.of(operation))));
+        ByteBuffer command =
+                ByteBuffer.wrap(WriteCodec.encode(new WriteRequest(namespace, id, List.of(operation)), vectorType));
 
         engine.applyWrite(1, index, 0, command, 0, command.limit());
     }

@@ -26,6 +26,7 @@ final class ConcurrencyTest {
     private record Observation(RecallRequest request, RecallResult result) {}
 
     private volatile boolean isWriterDone;
+    private boolean hasWords;
 
     @ParameterizedTest(name = "dimension {0}, {1} namespaces, {2} ids, mass expiry {3}, max-memory {4}")
     @CsvSource({
@@ -42,6 +43,9 @@ final class ConcurrencyTest {
         EngineOptions options = EngineOptions.of(dimension, maxMemoryBytes).withHashSeed(1);
         IntFunction<RequestGenerator> generators = seed -> {
             var generator = new RequestGenerator(new SplittableRandom(seed), dimension, namespaceCount, idCount);
+            if (hasWords) {
+                generator.enableWords();
+            }
             if (hasMassExpiry) {
                 generator.enableMassExpiry();
             }
@@ -67,6 +71,15 @@ final class ConcurrencyTest {
                 reader.get().forEach(observation -> history.checkRecall(observation.request(), observation.result()));
             }
         }
+    }
+
+    /** With the lower limit, the indexes also evict each other. */
+    @ParameterizedTest
+    @CsvSource({"1, 150, true, 1000000000", "5, 40, false, 30000"})
+    void keywordSearchesMatchReferenceAtTheirIndex(
+            int namespaceCount, int idCount, boolean hasMassExpiry, long maxMemoryBytes) throws Exception {
+        hasWords = true;
+        recallsAndSnapshotsMatchReferenceAtTheirIndex(4, namespaceCount, idCount, hasMassExpiry, maxMemoryBytes);
     }
 
     private void runApplySteps(MemoryEngine engine, SplittableRandom random) {

@@ -4,24 +4,13 @@ import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.vector.CompactVector;
 import io.relaymem.engine.vector.VectorType;
-import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
 
 /** Gives the {@link ReferenceEngine} the values that a {@link VectorType} stores. {@link VectorTypeTest} checks those values. */
 final class RoundedVectors {
     private RoundedVectors() {}
 
     static float[] roundVector(VectorType type, float[] vector) {
-        if (vector == null || type == VectorType.FLOAT32) {
-            return vector;
-        }
-        try (Arena arena = Arena.ofConfined()) {
-            float[] rounded = new float[vector.length];
-            long address = arena.allocateFrom(ValueLayout.JAVA_BYTE, CompactVector.encodeVector(type, vector))
-                    .address();
-            CompactVector.decodeVector(type, address, rounded);
-            return rounded;
-        }
+        return vector == null ? null : CompactVector.roundVector(type, vector);
     }
 
     static WriteRequest roundWrite(VectorType type, WriteRequest write) {

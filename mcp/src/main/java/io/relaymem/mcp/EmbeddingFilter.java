@@ -16,7 +16,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.List;
 
 /** {@code --embed}: answers each line with the vector and the tags that {@code remember} would store for its text. */
-record EmbeddingFilter(Embedder embedder) {
+record EmbeddingFilter(Embedder embedder, EmbeddingTags tags) {
     /** Returns whether every line got a vector. */
     boolean embedLines(InputStream input, PrintStream output) throws IOException {
         boolean hasFailure = false;
@@ -42,7 +42,7 @@ record EmbeddingFilter(Embedder embedder) {
             if (text.isTextual()) {
                 float[] vector = embedder.embedText(text.asText());
                 return result.putPOJO("vector", vector)
-                        .putPOJO("tags", new EmbeddingTags(embedder).addReservedTags(List.of(), text.asText(), vector));
+                        .putPOJO("tags", tags.addReservedTags(List.of(), text.asText(), vector));
             }
         } catch (EmbeddingException e) {
             return result.put("error", e.getMessage());

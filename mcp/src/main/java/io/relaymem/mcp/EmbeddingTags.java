@@ -6,6 +6,8 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.relaymem.api.Limits;
 import io.relaymem.client.Memory;
+import io.relaymem.engine.vector.CompactVector;
+import io.relaymem.engine.vector.VectorType;
 import io.relaymem.mcp.embedding.Embedder;
 import io.relaymem.mcp.embedding.Vectors;
 import java.util.ArrayList;
@@ -39,8 +41,11 @@ final class EmbeddingTags {
 
     private final Embedder embedder;
     private final String modelTag;
+    private final VectorType vectorType;
 
-    EmbeddingTags(Embedder embedder) {
+    /** A fingerprint is that of the vector as the cluster stores it, in {@code vectorType}. */
+    EmbeddingTags(Embedder embedder, VectorType vectorType) {
+        this.vectorType = vectorType;
         this.embedder = embedder;
         modelTag = PREFIX + embedder.getName();
     }
@@ -78,12 +83,19 @@ final class EmbeddingTags {
         return hasTagWithPrefix(tags, PREFIX) ? VectorState.OUTDATED : VectorState.FOREIGN;
     }
 
+    /** Returns whether the tags name this model and the current text, whatever has become of the vector. */
+    boolean describesText(Memory memory) {
+        String suffix = "." + hashText(memory.text());
+        return memory.tags().contains(modelTag)
+                && memory.tags().stream().anyMatch(tag -> tag.startsWith(FINGERPRINT_PREFIX) && tag.endsWith(suffix));
+    }
+
     /** Replaces the reserved tags in {@code tags}. It omits the fingerprint if that would exceed the limit on tags. */
     List<String> addReservedTags(List<String> tags, String text, float[] vector) {
         List<String> result = new ArrayList<>(removeReservedTags(tags));
         result.add(modelTag);
         if (result.size() < Limits.MAX_TAG_COUNT) {
-            result.add(formatVectorPart(vector) + hashText(text));
+            result.add(formatVectorPart(CompactVector.roundVector(vectorType, vector)) + hashText(text));
         }
         return result;
     }

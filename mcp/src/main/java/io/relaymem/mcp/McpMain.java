@@ -110,11 +110,13 @@ public final class McpMain implements Callable<Integer> {
         Supplier<RelaymemClient> connector =
                 () -> RelaymemClient.connect(options, connection::acceptsClusterId, addresses);
         if (embed) {
-            Embedder embedder;
+            EmbeddingFilter filter;
             try (RelaymemClient client = connector.get()) {
-                embedder = embedding.createEmbedder(client.fetchDimension(), retryTimeout);
+                Embedder embedder = embedding.createEmbedder(client.fetchDimension(), retryTimeout);
+                filter = new EmbeddingFilter(
+                        embedder, new EmbeddingTags(embedder, SemanticMemory.fetchVectorType(client)));
             }
-            boolean isComplete = new EmbeddingFilter(embedder).embedLines(System.in, System.out);
+            boolean isComplete = filter.embedLines(System.in, System.out);
             return isComplete ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
         }
         if (reindex) {

@@ -8,6 +8,7 @@ import io.relaymem.client.Memory;
 import io.relaymem.client.Query;
 import io.relaymem.client.Recall;
 import io.relaymem.client.RelaymemClient;
+import io.relaymem.engine.vector.VectorType;
 import io.relaymem.mcp.EmbeddingTags.VectorState;
 import io.relaymem.mcp.embedding.Embedder;
 import java.util.Optional;
@@ -18,7 +19,12 @@ record SemanticMemory(RelaymemClient client, String namespace, Embedder embedder
     private static final int PAGE_SIZE = 200;
 
     SemanticMemory(RelaymemClient client, String namespace, Embedder embedder) {
-        this(client, namespace, embedder, new EmbeddingTags(embedder));
+        this(client, namespace, embedder, new EmbeddingTags(embedder, fetchVectorType(client)));
+    }
+
+    static VectorType fetchVectorType(RelaymemClient client) {
+        return VectorType.parseLabel(
+                client.fetchStatus().at("/settings/vector_type").asText("float32"));
     }
 
     /** Returns whether a conditional write failed because the memory has changed or is gone. */

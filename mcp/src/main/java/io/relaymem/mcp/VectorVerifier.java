@@ -23,7 +23,9 @@ final class VectorVerifier {
         return switch (memory.tags().classifyVector(stored)) {
             case CURRENT -> true;
             case UNVERIFIED -> compareWithEmbedding(stored);
-            case OUTDATED, FOREIGN -> false;
+            // A change of the cluster's vector type can have rounded it.
+            case FOREIGN -> memory.tags().describesText(stored) && compareWithEmbedding(stored);
+            case OUTDATED -> false;
         };
     }
 

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.api.Limits;
 import io.relaymem.client.Change;
+import io.relaymem.client.Query;
+import io.relaymem.client.RelaymemClient;
+import io.relaymem.cluster.support.Polling;
 import io.relaymem.mcp.embedding.Embedder;
+import io.relaymem.server.config.SettingsChange;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -47,6 +52,39 @@ class VectorValidityTest extends SharedNamespaceFixture {
         assertThat(agent.callTool("recall", "{'query':'Paris'}").get("warning").asText())
                 .contains(": 1.", "--reindex");
         assertFirstIsWordMatch("{'query':'Peanuts'}", "Allergic to peanuts.");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"float16", "int8"})
+    void roundedVectorsStayValid(String vectorType) throws IOException {
+        try (RelaymemClient client = RelaymemClient.connect(cluster.getNode(1).formatRespAddress())) {
+            changeVectorType(vectorType);
+            agent.callTool("remember", "{'id':'m1','text':'likes tea'}");
+            assertThat(agent.recallTexts("{'query':'enjoys coffee'}")).containsExactly("likes tea");
+
+            // Only a server that starts after the change knows the type.
+            SemanticMemory restarted = new SemanticMemory(client, NAMESPACE, Embedder.loadLocalModel(64));
+            applyChanges(restarted.createVectorUpdate(
+                    getMemory("m1"), restarted.embedder().embedText("likes tea")));
+            assertThat(restarted
+                            .tags()
+                            .classifyVector(restarted
+                                    .runQuery(Query.get("m1"))
+                                    .memories()
+                                    .getFirst()))
+                    .isEqualTo(EmbeddingTags.VectorState.CURRENT);
+        } finally {
+            changeVectorType("float32");
+        }
+    }
+
+    private void changeVectorType(String vectorType) {
+        cluster.changeSettings(new SettingsChange(null, null, vectorType));
+        Polling.waitUntil(
+                "the type on all nodes",
+                Duration.ofMinutes(1),
+                () -> cluster.getStatuses().stream()
+                        .allMatch(status -> status.getVectorType().equals(vectorType)));
     }
 
     @Test

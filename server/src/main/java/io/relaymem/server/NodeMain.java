@@ -61,7 +61,7 @@ public final class NodeMain {
             HostChecks.selectNativeDirectory(config);
             HostChecks.logLimitations();
             CompletableFuture<?> warmup = CompletableFuture.runAsync(
-                    () -> NodeWarmup.warmUp(config.settings().dimension()),
+                    () -> NodeWarmup.warmUp(config.settings()),
                     Thread.ofPlatform().name("warm-up").daemon()::start);
             node = new Node(config, NodeMain::haltProcess);
             node.watchFiles(configFile);

@@ -46,6 +46,20 @@ public final class CompactVector {
 
     /** Encodes a finite vector that is not all zero. The result is not all zero either. */
     public static byte[] encodeVector(VectorType type, float[] vector) {
+        return encodeAndRound(type, vector.clone());
+    }
+
+    /** Returns the values that a node stores and returns for {@code vector}. It uses no native memory. */
+    public static float[] roundVector(VectorType type, float[] vector) {
+        float[] rounded = vector.clone();
+        if (type != VectorType.FLOAT32) {
+            var _ = encodeAndRound(type, rounded);
+        }
+        return rounded;
+    }
+
+    /** Also replaces the components of {@code vector} by their stored values. */
+    private static byte[] encodeAndRound(VectorType type, float[] vector) {
         ByteBuffer output =
                 ByteBuffer.allocate(getByteCount(type, vector.length)).order(ByteOrder.LITTLE_ENDIAN);
         output.position(getCodesOffset(type, vector.length));
@@ -98,6 +112,7 @@ public final class CompactVector {
             for (int i = start; i < end; i++) {
                 int code = Math.max(-MAX_CODE, Math.min(MAX_CODE, (int) Math.rint(vector[i] * multiplier)));
                 output.put((byte) code);
+                vector[i] = scale * code;
                 squaredCodes += code * code;
             }
             squaredNorm += (double) scale * scale * squaredCodes;
@@ -120,11 +135,11 @@ public final class CompactVector {
         float limit = isScaled ? MAX_SCALED_VALUE : Float.MAX_VALUE;
         output.putFloat(SCALES, scale);
         double squaredNorm = 0;
-        for (float component : vector) {
-            short code = Float.floatToFloat16(Math.max(-limit, Math.min(limit, component / scale)));
-            double stored = scale * Float.float16ToFloat(code);
+        for (int i = 0; i < vector.length; i++) {
+            short code = Float.floatToFloat16(Math.max(-limit, Math.min(limit, vector[i] / scale)));
             output.putShort(code);
-            squaredNorm += stored * stored;
+            vector[i] = scale * Float.float16ToFloat(code);
+            squaredNorm += (double) vector[i] * vector[i];
         }
         return squaredNorm;
     }

@@ -7,8 +7,6 @@ import io.relaymem.engine.vector.VectorType;
 import io.relaymem.mcp.embedding.RetrievalTask.Item;
 import java.io.File;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -51,23 +49,14 @@ final class VectorTypeStudy {
     private static void printRecalls(String name, List<float[]> documents, List<float[]> queries) {
         List<List<Integer>> expected = findNearest(documents, queries, UnaryOperator.identity());
         for (VectorType type : List.of(VectorType.FLOAT16, VectorType.INT8)) {
-            List<List<Integer>> found = findNearest(documents, queries, vector -> roundVector(type, vector));
+            List<List<Integer>> found =
+                    findNearest(documents, queries, vector -> CompactVector.roundVector(type, vector));
             long foundCount = IntStream.range(0, queries.size())
                     .mapToLong(i -> found.get(i).stream()
                             .filter(expected.get(i)::contains)
                             .count())
                     .sum();
             System.out.printf("%s, %s: %.2f%%%n", name, type, 100.0 * foundCount / (RESULT_COUNT * queries.size()));
-        }
-    }
-
-    private static float[] roundVector(VectorType type, float[] vector) {
-        try (Arena arena = Arena.ofConfined()) {
-            float[] rounded = new float[vector.length];
-            byte[] encoded = CompactVector.encodeVector(type, vector);
-            CompactVector.decodeVector(
-                    type, arena.allocateFrom(ValueLayout.JAVA_BYTE, encoded).address(), rounded);
-            return rounded;
         }
     }
 

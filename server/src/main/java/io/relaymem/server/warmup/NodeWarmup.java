@@ -3,6 +3,8 @@ package io.relaymem.server.warmup;
 import com.google.common.reflect.ClassPath;
 import com.google.common.reflect.Reflection;
 import io.relaymem.engine.EngineWarmup;
+import io.relaymem.engine.vector.VectorType;
+import io.relaymem.server.config.NodeSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -14,9 +16,13 @@ public final class NodeWarmup {
 
     private NodeWarmup() {}
 
-    public static void warmUp(int dimension) {
+    public static void warmUp(NodeSettings settings) {
         initializeClasses();
-        EngineWarmup.run(dimension);
+        EngineWarmup.run(settings.dimension(), VectorType.FLOAT32);
+        VectorType vectorType = NodeSettings.parseVectorType(settings.vectorType());
+        if (vectorType != VectorType.FLOAT32) {
+            EngineWarmup.run(settings.dimension(), vectorType);
+        }
     }
 
     /** Optimized code is discarded when it first reaches a class that was not initialized at its compilation. */
