@@ -73,6 +73,7 @@ The rest is spread: splitting and hashing words 22%, Lucene for uncached words 1
 ## What stands in the way
 
 - The first search of a million memories needs 8 s of CPU on each node, and fails with `OVERLOADED` until then. Nothing continues the index between retries, and concurrent searches repeat each other's work.
+  With three nodes on two vCPUs and 400,000 memories, the Java client's hedge made two nodes build at once, and the first call ended after its 10 s. The second succeeded.
 - Ranking reads every posting of the query's terms: 1.7 ms for a million memories. MaxScore would skip the common terms, but needs postings in order and an upper bound for each.
 - A hybrid search takes five times as long as one by vector, because both rankings are 50 deep.
 - Two namespaces whose indexes do not fit together evict each other.

@@ -75,4 +75,4 @@ An array of 60 unique values takes five times its memory's size in postings, so 
 in the steps of its build, and is not built again: rebuilding it would only repeat that.
 
 Through the network, a filter that matches 0.1% of 1,000 memories with 1,536 dimensions took 613 µs of CPU, against 263 without a filter and 101 in PostgreSQL. The cutoff never rises, so the search
-refined and parsed every record. Metadata keys now get postings from 256 memories on. Tags still need 4,096, because the main job's lists would otherwise build them.
+refined and parsed every record. Metadata keys now get postings from 256 memories on, and it takes 72 µs. Tags still need 4,096, because the main job's lists would otherwise build them.
