@@ -68,7 +68,7 @@ launch_command() {
       local heap_size=${RELAYMEM_GENERATOR_HEAP_SIZE:-$(($(nproc) < 32 ? 1 : 4))g}
       jvm_options=(-XX:+UseParallelGC -XX:ParallelGCThreads=4 "-Xms$heap_size" -XX:NewRatio=1 -XX:-UseAdaptiveSizePolicy
         -XX:MaxTenuringThreshold=1 -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch -XX:+UseCompactObjectHeaders
-        -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-ProfileExceptionHandlers
+        -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-ProfileExceptionHandlers -XX:-UseTypeSpeculation
         -Dio.netty.leakDetection.level=disabled)
       ;;
     # The demo's rate is low, so C2 would cost more CPU than it saves.

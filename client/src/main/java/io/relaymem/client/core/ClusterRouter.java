@@ -32,7 +32,7 @@ final class ClusterRouter {
     private final ProbePolicy probePolicy;
     private final ProbeSender probeSender;
     private final RecallConfirmer confirmer;
-    private final WriteBacklog writeBacklog = new WriteBacklog();
+    private final WriteBacklog writeBacklog = new WriteBacklog(leaderQueue);
     private final LeaderTracker leaders;
     private boolean waitsForLeader;
 
@@ -82,7 +82,7 @@ final class ClusterRouter {
     }
 
     void removeQueuedCalls(Consumer<Call> action) {
-        writeBacklog.releaseAllCalls(leaderQueue::addLast);
+        writeBacklog.releaseAllCalls();
         slowNamespaces.removeExcessCalls(0, anyNodeQueue::addLast);
         for (ArrayDeque<Call> queue : List.of(leaderQueue, anyNodeQueue)) {
             queue.forEach(action);
@@ -167,14 +167,13 @@ final class ClusterRouter {
     private void sendWrites(long nowNanos) {
         boolean hasLeader = leaders.findViableLeader(nowNanos) != null;
         if (!hasLeader) {
-            writeBacklog.releaseAllCalls(leaderQueue::addLast);
+            writeBacklog.releaseAllCalls();
         } else if (waitsForLeader) {
-            leaderQueue.forEach(writeBacklog::addCall);
-            leaderQueue.clear();
+            writeBacklog.takeQueuedCalls();
         }
         waitsForLeader = !hasLeader;
         if (!writeBacklog.isEmpty()) {
-            writeBacklog.releaseCalls(leaderQueue::addLast, nowNanos);
+            writeBacklog.releaseCalls(nowNanos);
         }
         drainQueue(leaderQueue, call -> selectWriteNode(call, nowNanos), nowNanos);
     }

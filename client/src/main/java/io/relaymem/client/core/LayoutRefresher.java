@@ -22,6 +22,10 @@ public final class LayoutRefresher {
     private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long MIN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+    /** A node's failure reaches all clients at once, and they and the other nodes are busiest right after it. */
+    private static final long MIN_REQUEST_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long MIN_URGENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long OPEN_CONNECTION_TIMEOUT_MS = 500;
 
@@ -37,9 +41,10 @@ public final class LayoutRefresher {
     /** The first core that follows this layout. Its connections carry the discovery. */
     private volatile @Nullable ClientCore firstCore;
 
-    /** Guarded by this object, as are the next two fields. */
+    /** Guarded by this object, as are the next three fields. */
     private boolean requested;
 
+    private long requestNanos;
     private @Nullable InetSocketAddress urgentSource;
     private CompletableFuture<@Nullable Void> nextRefresh = new CompletableFuture<>();
     private long delayNanos = MIN_DELAY_NANOS;
@@ -89,8 +94,11 @@ public final class LayoutRefresher {
     }
 
     synchronized void requestRefresh() {
-        requested = true;
-        notifyAll();
+        if (!requested) {
+            requested = true;
+            requestNanos = System.nanoTime();
+            notifyAll();
+        }
     }
 
     /** Asks {@code source}, which knows of moved slots. The future completes after the attempt, even if that fails. */
@@ -156,6 +164,10 @@ public final class LayoutRefresher {
         while (true) {
             long waitNanos = urgentSource != null ? urgentDelayNanos : requested ? delayNanos : PERIOD_NANOS;
             long remainingNanos = startNanos + (long) (factor * waitNanos) - System.nanoTime();
+            if (requested && urgentSource == null) {
+                long requestDueNanos = requestNanos + (long) (factor * MIN_REQUEST_DELAY_NANOS);
+                remainingNanos = Math.max(remainingNanos, requestDueNanos - System.nanoTime());
+            }
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             } else if (remainingNanos <= 0) {

@@ -125,7 +125,9 @@ final class RoutingTable {
             return null;
         }
         target = findOrAddNode(address, source.getRouter(), nowNanos);
-        routersBySlot[call.getSlot()] = target.getRouter();
+        if (routersByKey.size() > 1) {
+            routersBySlot[call.getSlot()] = target.getRouter();
+        }
         return target;
     }
 

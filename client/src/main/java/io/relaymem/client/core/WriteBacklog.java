@@ -2,12 +2,13 @@ package io.relaymem.client.core;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /**
  * The writes that a change of the leader or a refusal has delayed. Sent at once, they would become one large batch, for which
  * all new writes and the recalls of most namespaces would wait. So few are in flight at first, beside the new writes. See
  * journal/client-failover.md.
+ *
+ * <p>It uses no lambda: linking one at the first failover would discard the compiled code of its callers.
  */
 final class WriteBacklog {
     static final int FIRST_WINDOW_SIZE = 32;
@@ -17,10 +18,22 @@ final class WriteBacklog {
 
     private static final int MAX_DOUBLING_COUNT = 20;
 
+    private final ArrayDeque<Call> sendQueue;
     private final ArrayDeque<Call> waitingCalls = new ArrayDeque<>();
     private final ArrayDeque<Call> releasedCalls = new ArrayDeque<>();
     private boolean releasing;
     private long startNanos;
+
+    WriteBacklog(ArrayDeque<Call> sendQueue) {
+        this.sendQueue = sendQueue;
+    }
+
+    /** Moves all calls of the send queue into the backlog. */
+    void takeQueuedCalls() {
+        for (Call call = sendQueue.poll(); call != null; call = sendQueue.poll()) {
+            addCall(call);
+        }
+    }
 
     boolean isEmpty() {
         return waitingCalls.isEmpty();
@@ -31,31 +44,36 @@ final class WriteBacklog {
         waitingCalls.addLast(call);
     }
 
-    /** Passes the oldest calls to {@code action} while the window has room. */
-    void releaseCalls(Consumer<Call> action, long nowNanos) {
+    /** Moves the oldest calls to the send queue while the window has room. */
+    void releaseCalls(long nowNanos) {
         if (!releasing) {
             releasing = true;
             startNanos = nowNanos;
         }
         long doublingCount = Math.min((nowNanos - startNanos) / DOUBLING_INTERVAL_NANOS, MAX_DOUBLING_COUNT);
-        releasedCalls.removeIf(call -> call.finished || !call.releasedFromBacklog);
+        for (int remaining = releasedCalls.size(); remaining > 0; remaining--) {
+            Call call = releasedCalls.removeFirst();
+            if (call.releasedFromBacklog && !call.finished) {
+                releasedCalls.addLast(call);
+            }
+        }
         while (!waitingCalls.isEmpty() && releasedCalls.size() < FIRST_WINDOW_SIZE << doublingCount) {
             Call call = waitingCalls.removeFirst();
             if (!call.finished) {
                 call.releasedFromBacklog = true;
                 releasedCalls.addLast(call);
-                action.accept(call);
+                sendQueue.addLast(call);
             }
         }
         if (waitingCalls.isEmpty()) {
-            releaseAllCalls(action);
+            releaseAllCalls();
         }
     }
 
-    /** Passes all calls to {@code action}, and resets the window. */
-    void releaseAllCalls(Consumer<Call> action) {
+    /** Moves all calls to the send queue, and resets the window. */
+    void releaseAllCalls() {
         for (Call call = waitingCalls.poll(); call != null; call = waitingCalls.poll()) {
-            action.accept(call);
+            sendQueue.addLast(call);
         }
         releasedCalls.clear();
         releasing = false;
