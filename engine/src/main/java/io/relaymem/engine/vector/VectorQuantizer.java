@@ -129,12 +129,11 @@ public final class VectorQuantizer {
     }
 
     private static float findMaxMagnitude(float[] residual) {
-        // The bits of magnitudes have their order, and a maximum of floats takes six instructions because of NaN.
-        int maxBits = Float.floatToRawIntBits(MIN_MAGNITUDE);
+        float maxMagnitude = MIN_MAGNITUDE;
         for (float component : residual) {
-            maxBits = Math.max(maxBits, Float.floatToRawIntBits(component) & Integer.MAX_VALUE);
+            maxMagnitude = Math.max(maxMagnitude, Math.abs(component));
         }
-        return Float.intBitsToFloat(maxBits);
+        return maxMagnitude;
     }
 
     /** Returns a bfloat16 value that is greater than the positive {@code value}. */
