@@ -44,7 +44,7 @@ method has over 6%, and the scan's kernel is within 1.3 times the one in C.
 Reading the blocks as four streams, without loading them first, took a search from 10.26 to 9.77 µs; two streams were as good, and eight gained nothing. With everything (aed13983), in a slower minute: get 1.30 to 1.26, list 4.92 to 4.33,
 search 11.52 to 10.49, write 3.89 to 3.89. That is **0.45 µs a request, or 2% of the nodes' CPU**. The hooks for quotas, slot moves, keywords and prefixes cost nothing measurable.
 
-The second checksum first grew every record by 4 bytes, and `OverheadTest` failed for the smallest memories. Now only records with a vector grow. At 1,024 dimensions a list no longer reads 4 KB of each result; that was not timed.
+The second checksum first grew every record by 4 bytes, and `OverheadTest` failed for the smallest memories. Now only records with a vector grow. At 1,024 dimensions a list no longer reads 4 KB of each result, and takes **4.7 µs instead of 10.8**; a get takes 1.3 instead of 1.7, and searches and writes are unchanged.
 
 **The busiest namespace's lock.** A scratch program gave one engine its node's share of 900,000 requests/s, on four reading and two applying threads. Waiting for shard locks was 16% of applying and 8% of the recalls: each
 write waits for a whole recall, and readers enter between two writes.
@@ -55,6 +55,8 @@ write waits for a whole recall, and readers enter between two writes.
 | **While the next write has the same slot** (02692df5) | 3.71 | 4.83 |
 | For the whole run, which would make other namespaces wait for a slow write | 3.63 | 4.82 |
 | For the same slot, and waiters spin four times as long; not kept, because it delays a preempted holder on a full node | 3.53 | 4.77 |
+
+In a second run, the kept variant gained only 1% (3.95 against 3.99), and a read lock by fetch-and-add instead of compare-and-set nothing (a recall 4.82 against 4.79). Only readers that take no lock would end the waiting, and they need indexes that are never changed in place.
 
 ## What failed
 
@@ -67,7 +69,8 @@ write waits for a whole recall, and readers enter between two writes.
 | Copy texts in a loop of words instead of `copyMemory` | List 4.03 against 4.06 |
 | Force the inlining of `copyMemory`, `CRC32C.update` and the accessors | 0 to 4% in two pairs of processes |
 | The default trap limits; the default inlining limits | 5% each. They stay, for [cold starts](cold-start.md). |
-| One quantizer for each thread instead of each partition, and an integer maximum (kept) | Write 3.69 against 3.72 |
+| One quantizer for each thread instead of each partition (kept) | Write 3.69 against 3.72 |
+| The quantizer's maximum in integers (007493c9, since removed) | Write 3.91 against 3.90 |
 
 Prefetching across recalls had [lost before](engine-recall-replies.md), also [in a cluster](recall-path.md), and was not tried again.
 

@@ -27,6 +27,6 @@ partition, up to 4 MiB of them. The time that this takes was not measured. `Reso
 the other partitions, in a fixed order (`finiteRetentionFreesSpaceInOtherPartitions`). It runs alone on every node, but another thread can free a partition's discarded
 pages meanwhile, so both hold that partition's monitor. The cost of the monitor, and of 16 visits for each refused write, was not measured.
 
-**Still open.** With the default retention, such ids fill `max-memory` for their own writes. `FingerprintTest.idsWithoutATimeDoNotFillMaxMemory` is an expected failure.
+**Still open.** With the default retention, such ids fill `max-memory` for their own writes. `FingerprintTest.idsWithoutATimeDoNotFillMaxMemory` is an expected failure. [A design](fingerprints-on-disk.md) moves them to disk.
 
 **A lead without a find.** `FingerprintTest.snapshotsBetweenForcedEvictionsChangeNoResultOrDigest` compares an engine that loads snapshots with one that does not. It passed at once.
