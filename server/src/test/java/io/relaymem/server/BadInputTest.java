@@ -274,7 +274,7 @@ class BadInputTest {
 
     @ParameterizedTest
     @EnumSource
-    void refusesIncompleteRequestsThatExceedItsMemory(Protocol protocol) throws IOException {
+    void refusesIncompleteRequestsThatExceedItsMemory(Protocol protocol) throws Exception {
         byte[] request = protocol.encodeBatch(" ".repeat(3 << 20));
         byte[] incomplete = Arrays.copyOf(request, request.length - 1);
         while (clients.size() < 70) {
@@ -282,11 +282,15 @@ class BadInputTest {
         }
         assertOtherClientIsServed();
         List<String> replies = new ArrayList<>();
-        for (SocketClient client : clients) {
-            if (client.hasInput()) {
-                replies.add(protocol.readReply(client));
+        // The sockets' buffers can hold all requests until the node has read them.
+        Conditions.waitUntil("a client has a reply", () -> {
+            for (SocketClient client : clients) {
+                if (client.hasInput()) {
+                    replies.add(protocol.readReply(client));
+                }
             }
-        }
+            return !replies.isEmpty();
+        });
         assertThat(replies).anySatisfy(reply -> assertThat(reply).contains("OVERLOADED", "buffers"));
     }
 

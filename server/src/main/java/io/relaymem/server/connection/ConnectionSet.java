@@ -1,6 +1,7 @@
 package io.relaymem.server.connection;
 
 import io.relaymem.server.clock.MonotonicClock;
+import io.relaymem.server.heap.EarlyCollections;
 import io.relaymem.server.request.ClientBudget;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ final class ConnectionSet {
     boolean addConnection(ClientConnection connection) {
         connections.add(connection);
         budget.getBufferOwners().addOwner(connection);
+        EarlyCollections.SYSTEM.recordConnectionCount(budget.getConnectionCount());
         return budget.addConnection();
     }
 

@@ -9,6 +9,8 @@ import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.reply.ReplyFormat;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,7 @@ public final class ClientSecurity implements AutoCloseable {
 
     private final @Nullable NodeTls tls;
     private final @Nullable TokenStore tokens;
+    private final Map<IoLoop, HandshakeQueue> handshakeQueues = new ConcurrentHashMap<>();
 
     /** Throws {@link ConfigException} if a file is invalid, or if other machines could connect without a token or TLS. */
     public ClientSecurity(NodeConfig config) {
@@ -49,8 +52,11 @@ public final class ClientSecurity implements AutoCloseable {
             SslHandler handler = tls.createServerHandler();
             channel.pipeline()
                     .addLast(
-                            new HandshakeThrottle(loop, handler),
                             new PlaintextRefuser(plaintextFormat),
+                            new HandshakeThrottle(
+                                    loop,
+                                    handshakeQueues.computeIfAbsent(loop, _ -> new HandshakeQueue(loop::deferTask)),
+                                    handler),
                             new CloseNotifyHandler(handler),
                             handler);
         }

@@ -2,20 +2,27 @@ package io.relaymem.server.security;
 
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.relaymem.server.loop.IoLoop;
 import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Precedes the TLS handler, and makes each step of its handshake a deferred task, so that a burst delays nobody else. */
-final class HandshakeThrottle extends ChannelDuplexHandler {
+final class HandshakeThrottle extends ChannelDuplexHandler implements Runnable {
     private final IoLoop loop;
     private final SslHandler tls;
-    private final ArrayDeque<Object> heldInput = new ArrayDeque<>();
+    private final HandshakeQueue queue;
+    private final ArrayDeque<Object> heldInput = new ArrayDeque<>(2);
+    private @Nullable ChannelHandlerContext inputContext;
+    private boolean hasStarted;
 
-    HandshakeThrottle(IoLoop loop, SslHandler tls) {
+    HandshakeThrottle(IoLoop loop, HandshakeQueue queue, SslHandler tls) {
         this.loop = loop;
+        this.queue = queue;
         this.tls = tls;
     }
 
@@ -28,7 +35,12 @@ final class HandshakeThrottle extends ChannelDuplexHandler {
         }
         if (heldInput.isEmpty()) {
             context.channel().config().setAutoRead(false);
-            loop.deferTask(() -> forwardInput(context));
+            inputContext = context;
+            if (hasStarted) {
+                loop.deferTask(this);
+            } else {
+                queue.addHandshake(this);
+            }
         }
         heldInput.add(message);
     }
@@ -46,7 +58,13 @@ final class HandshakeThrottle extends ChannelDuplexHandler {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (heldInput.isEmpty()) {
             context.fireUserEventTriggered(event);
+        } else if (!hasStarted && queue.hasBacklog() && event instanceof ChannelInputShutdownEvent) {
+            // The client has given up, because it cannot finish the handshake without sending.
+            queue.removeHandshake(this);
+            loop.deferTask(context::close);
         } else {
+            queue.removeHandshake(this);
+            loop.deferTask(this);
             loop.deferTask(() -> context.fireUserEventTriggered(event));
         }
     }
@@ -61,11 +79,16 @@ final class HandshakeThrottle extends ChannelDuplexHandler {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
+        queue.removeHandshake(this);
         heldInput.forEach(ReferenceCountUtil::release);
         heldInput.clear();
     }
 
-    private void forwardInput(ChannelHandlerContext context) {
+    /** Passes the held input to the TLS handler. */
+    @Override
+    public void run() {
+        ChannelHandlerContext context = Objects.requireNonNull(inputContext);
+        hasStarted = true;
         if (heldInput.isEmpty() || !context.channel().isActive()) {
             return;
         }

@@ -10,12 +10,15 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.PrivateFiles;
 import io.relaymem.server.config.TlsConfig;
 import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
+import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +41,9 @@ import javax.net.ssl.SSLException;
 final class TlsContexts {
     private static final int SELF_TEST_ROUND_TRIPS = 4;
     private static final Pattern PEM_CERTIFICATE = Pattern.compile("BEGIN [^-]*CERTIFICATE-+([^-]+)-");
+
+    /** Frees replaced contexts. Finalizers on each connection's engine instead would lengthen every collection after a burst. */
+    private static final Cleaner CLEANER = Cleaner.create();
 
     private final SslContext serverContext;
     private final SslContext clientContext;
@@ -81,12 +87,20 @@ final class TlsContexts {
     }
 
     SslHandler createServerHandler() {
-        return serverContext.newHandler(ByteBufAllocator.DEFAULT);
+        try {
+            return serverContext.newHandler(ByteBufAllocator.DEFAULT);
+        } finally {
+            Reference.reachabilityFence(this);
+        }
     }
 
     /** Returns a handler that presents this node's certificate, and requires one that names {@code host}. */
     SslHandler createClientHandler(String host) {
-        return clientContext.newHandler(ByteBufAllocator.DEFAULT, host, /* peerPort= */ -1);
+        try {
+            return clientContext.newHandler(ByteBufAllocator.DEFAULT, host, /* peerPort= */ -1);
+        } finally {
+            Reference.reachabilityFence(this);
+        }
     }
 
     Instant getExpiry() {
@@ -125,11 +139,13 @@ final class TlsContexts {
         return certificates;
     }
 
-    private static SslContext buildContext(SslContextBuilder builder, TlsConfig files) throws SSLException {
-        return builder.sslProvider(SslProvider.OPENSSL)
+    private SslContext buildContext(SslContextBuilder builder, TlsConfig files) throws SSLException {
+        SslContext context = builder.sslProvider(SslProvider.OPENSSL_REFCNT)
                 .protocols("TLSv1.3", "TLSv1.2")
                 .trustManager(files.caFile().toFile())
                 .build();
+        CLEANER.register(this, () -> ReferenceCountUtil.release(context));
+        return context;
     }
 
     /** A handshake with itself, in memory, finds at the start what every client and peer would reject later. */

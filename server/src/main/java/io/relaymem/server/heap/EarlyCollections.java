@@ -1,0 +1,77 @@
+package io.relaymem.server.heap;
+
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Splits the collection of a burst of new connections into short pauses. Serial GC copies each connection's objects, and 10,000
+ * in one collection would stop the node until it is deposed. Only a full eden starts a young collection, so a thread fills it.
+ * See journal/reconnection-storms.md.
+ */
+public final class EarlyCollections {
+    public static final int CONNECTIONS_PER_COLLECTION = 256;
+
+    /** The heap belongs to the process. */
+    public static final EarlyCollections SYSTEM = new EarlyCollections(
+            task -> Thread.ofPlatform().name("early-collection").daemon().start(task),
+            EarlyCollections::collectYoungGeneration);
+
+    private static final String YOUNG_COLLECTOR_NAME = "Copy";
+    private static final int FILLER_BYTES = 256 << 10;
+
+    /** Keeps the compiler from removing the allocation. */
+    @SuppressWarnings("UnusedVariable")
+    private static volatile byte[] filler = new byte[0];
+
+    private final Executor executor;
+    private final Runnable collection;
+    private final AtomicBoolean isRunning = new AtomicBoolean();
+
+    /** The lowest number of connections since the last early collection began. */
+    private final AtomicInteger baseCount = new AtomicInteger();
+
+    EarlyCollections(Executor executor, Runnable collection) {
+        this.executor = executor;
+        this.collection = collection;
+    }
+
+    /** Any thread may call this, after it has accepted a connection. */
+    public void recordConnectionCount(int connectionCount) {
+        int growth = connectionCount - baseCount.accumulateAndGet(connectionCount, Math::min);
+        if (growth >= CONNECTIONS_PER_COLLECTION && !isRunning.get()) {
+            baseCount.set(connectionCount);
+            requestCollection();
+        }
+    }
+
+    /** Starts a collection, unless one is about to run. Any thread may call this. */
+    public void requestCollection() {
+        if (!isRunning.getAndSet(true)) {
+            executor.execute(() -> {
+                collection.run();
+                isRunning.set(false);
+            });
+        }
+    }
+
+    /** Returns after the next young collection. Other collectors bound their pauses by themselves, and are left alone. */
+    private static void collectYoungGeneration() {
+        if (ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .anyMatch(collector -> collector.getName().equals(YOUNG_COLLECTOR_NAME))) {
+            long initialCount = countCollections();
+            while (countCollections() == initialCount) {
+                filler = new byte[FILLER_BYTES];
+            }
+        }
+    }
+
+    /** A full collection can take the place of a young one. */
+    private static long countCollections() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                .sum();
+    }
+}
