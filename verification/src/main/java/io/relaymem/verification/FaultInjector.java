@@ -1,5 +1,6 @@
 package io.relaymem.verification;
 
+import com.google.common.base.Stopwatch;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.verification.history.ActionResult;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 /** Injects faults and records them in the order that the checker needs. Each method returns the fault's repair. */
 public final class FaultInjector {
     private static final int PROBE_COUNT = 30;
+    private static final int STARVATION_PAUSE_MS = 50;
 
     private final LocalCluster cluster;
     private final CheckedRun run;
@@ -55,6 +57,22 @@ public final class FaultInjector {
         cluster.resumeNode(nodeId);
         run.recordEvent(EventKind.RESUME, nodeId);
         run.sendProbes(nodeId, PROBE_COUNT);
+    }
+
+    /** Stops the node for half of the time, in periods too short for an election, until {@code durationMs} has passed. */
+    public void starveNode(int nodeId, long durationMs) {
+        run.recordEvent(
+                EventKind.PAUSE,
+                List.of(nodeId),
+                "for %d of every %d ms".formatted(STARVATION_PAUSE_MS, 2 * STARVATION_PAUSE_MS));
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (stopwatch.elapsed().toMillis() < durationMs) {
+            cluster.pauseNode(nodeId);
+            Polling.sleepMillis(STARVATION_PAUSE_MS);
+            cluster.resumeNode(nodeId);
+            Polling.sleepMillis(STARVATION_PAUSE_MS);
+        }
+        run.recordEvent(EventKind.RESUME, nodeId);
     }
 
     public Runnable isolateMinority(List<Integer> nodeIds) {

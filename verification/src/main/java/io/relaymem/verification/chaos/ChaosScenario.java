@@ -20,6 +20,11 @@ import java.util.stream.Stream;
 
 /** Executes a {@link ChaosPlan}: faults on the calling thread, and migration and maintenance steps beside them. */
 final class ChaosScenario {
+    private static final int EPISODES_PER_STARVATION = 4;
+
+    /** Long enough for a leader to resign. */
+    private static final long STARVATION_MS = 3000;
+
     private final LocalCluster cluster;
     private final CheckedRun run;
     private final FaultInjector faults;
@@ -50,6 +55,10 @@ final class ChaosScenario {
             try (BackgroundTask task = new BackgroundTask(
                     "the maintenance during episode " + index, () -> overlappingActions.forEach(Runnable::run))) {
                 runEpisode(plan.episodes().get(index), task);
+            }
+            // Between the episodes, so that a seed keeps its plan.
+            if (index % EPISODES_PER_STARVATION == EPISODES_PER_STARVATION - 1) {
+                faults.starveNode(run.getWorkload().getLeaderId(), STARVATION_MS);
             }
         }
     }

@@ -2,7 +2,6 @@ package io.relaymem.verification.check;
 
 import io.relaymem.verification.history.Attempt;
 import io.relaymem.verification.history.FailureCode;
-import io.relaymem.verification.history.Protocol;
 import io.relaymem.verification.history.RecallCall;
 import io.relaymem.verification.history.Reply;
 import io.relaymem.verification.history.ViewSample;
@@ -51,7 +50,7 @@ final class OneViewCheck extends PromiseCheck {
         return switch (attempt.reply()) {
             case Reply.Redirected redirect -> view.acceptsWrites() || redirect.target() != view.leader();
             case Reply.Acknowledged result ->
-                attempt.protocol() != Protocol.HTTP
+                !attempt.protocol().isForwarded()
                         && namespace.isApplyingAttempt(attempt)
                         && (!view.acceptsWrites() || result.epoch() != view.epoch());
             case Reply.Recalled _, Reply.Listed _ -> attempt.isLinearizableResult() && !view.servesRecalls();

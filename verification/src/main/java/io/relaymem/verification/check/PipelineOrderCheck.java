@@ -1,7 +1,6 @@
 package io.relaymem.verification.check;
 
 import io.relaymem.verification.history.Attempt;
-import io.relaymem.verification.history.Protocol;
 import io.relaymem.verification.history.RecallCall;
 import io.relaymem.verification.history.Reply;
 import io.relaymem.verification.history.WriteCall;
@@ -32,7 +31,7 @@ final class PipelineOrderCheck extends PromiseCheck {
                 case Reply.Recalled result -> namespace.getLastWriteIndex(result.index());
                 default -> -1;
             };
-            if (attempt.protocol() != Protocol.RESP_ORDERED || writeIndex < 0) {
+            if (!attempt.protocol().isOrdered() || writeIndex < 0) {
                 continue;
             }
             Position previous = positionByConnection.getOrDefault(attempt.connection(), new Position(0, 0));

@@ -2,7 +2,6 @@ package io.relaymem.verification.check;
 
 import io.relaymem.verification.history.Attempt;
 import io.relaymem.verification.history.HistoryRecord;
-import io.relaymem.verification.history.Protocol;
 import io.relaymem.verification.history.ViewSample;
 import io.relaymem.verification.model.Acknowledgements;
 import io.relaymem.verification.model.ClusterHistory;
@@ -49,8 +48,8 @@ final class SingleAuthorityCheck extends PromiseCheck {
     void checkNamespace(NamespaceHistory namespace) {
         for (CommittedWrite write : namespace.getCommittedWrites().values()) {
             Attempt attempt = write.applyingAttempt();
-            // RESP writes are never forwarded, so the node that applied one led its epoch.
-            if (attempt != null && attempt.protocol() != Protocol.HTTP) {
+            // The node that applied a write without forwarding it led its epoch.
+            if (attempt != null && !attempt.protocol().isForwarded()) {
                 checkLeader(write.result().epoch(), attempt.node(), attempt);
             }
         }

@@ -15,6 +15,7 @@ public final class ChannelPool implements AutoCloseable {
     private final List<HttpChannel> httpChannels = new ArrayList<>();
     private final List<NodeChannel> orderedChannels = new ArrayList<>();
     private final List<NodeChannel> unorderedChannels = new ArrayList<>();
+    private final List<NodeChannel> forwardedChannels = new ArrayList<>();
 
     public ChannelPool(List<ClusterNode> nodes, HistoryWriter history) {
         RespDecoder decoder = new RespDecoder(nodes);
@@ -22,6 +23,7 @@ public final class ChannelPool implements AutoCloseable {
             httpChannels.add(new HttpChannel(node, history));
             orderedChannels.add(new RespChannel(node, Protocol.RESP_ORDERED, decoder, history));
             unorderedChannels.add(new RespChannel(node, Protocol.RESP_UNORDERED, decoder, history));
+            forwardedChannels.add(new RespChannel(node, Protocol.RESP_FORWARDED, decoder, history));
         }
     }
 
@@ -38,6 +40,7 @@ public final class ChannelPool implements AutoCloseable {
             case HTTP -> getHttpChannel(nodeId);
             case RESP_ORDERED -> orderedChannels.get(nodeId - 1);
             case RESP_UNORDERED -> unorderedChannels.get(nodeId - 1);
+            case RESP_FORWARDED -> forwardedChannels.get(nodeId - 1);
             case CLIENT, CLIENT_PROBES ->
                 throw new IllegalArgumentException("protocol " + protocol + " has no channel to one node");
         };
@@ -48,7 +51,8 @@ public final class ChannelPool implements AutoCloseable {
     }
 
     private Stream<NodeChannel> streamChannels() {
-        return Stream.of(orderedChannels, unorderedChannels, httpChannels).flatMap(List::stream);
+        return Stream.of(orderedChannels, unorderedChannels, forwardedChannels, httpChannels)
+                .flatMap(List::stream);
     }
 
     @Override

@@ -61,6 +61,10 @@ final class RespConnection implements AutoCloseable {
             RespEncoder command = new RespEncoder();
             command.addArguments("CLIENT", "UNORDERED", "ON");
             command.writeTo(output);
+        } else if (protocol == Protocol.RESP_FORWARDED) {
+            RespEncoder command = new RespEncoder();
+            command.addArguments("CLIENT", "FORWARD", "ON");
+            command.writeTo(output);
         }
         readerThread.execute(this::readReplies);
     }
@@ -95,9 +99,13 @@ final class RespConnection implements AutoCloseable {
             if (protocol == Protocol.RESP_UNORDERED && !reader.readValue().equals("OK")) {
                 throw new ProtocolException("CLIENT UNORDERED ON was not answered with OK");
             }
+            if (protocol == Protocol.RESP_FORWARDED) {
+                // A node of release 1da26b19 refuses the command, and goes on redirecting.
+                var _ = reader.readValue();
+            }
             for (long replyCount = 0; open; replyCount++) {
                 Object value = reader.readValue();
-                if (protocol == Protocol.RESP_ORDERED) {
+                if (protocol.isOrdered()) {
                     handleReply(replyCount, value);
                 } else if (value instanceof List<?> pair && pair.size() == 2 && pair.get(0) instanceof Long sequence) {
                     handleReply(sequence, pair.get(1));

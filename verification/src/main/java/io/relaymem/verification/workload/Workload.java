@@ -36,6 +36,7 @@ public final class Workload implements AutoCloseable {
     private static final long IDLE_NANOS = 1_000_000;
     private static final long MAX_BACKLOG_NANOS = 100_000_000;
     private static final int COMPLETION_WINDOW_SIZE = 256;
+    private static final double FORWARDED_FRACTION = 0.1;
     private static final int MAX_BURST_LENGTH = 6;
     private static final int FINAL_LISTING_COUNT = 4;
 
@@ -202,7 +203,7 @@ public final class Workload implements AutoCloseable {
         boolean prefersLeader = hasWrite && random.nextInt(100) < 85;
         for (int drawCount = 0; drawCount < 3; drawCount++) {
             Protocol protocol = drawProtocol();
-            int nodeId = prefersLeader && protocol != Protocol.HTTP
+            int nodeId = prefersLeader && !protocol.isForwarded()
                     ? monitor.getLeaderId()
                     : 1 + random.nextInt(channels.getNodeCount());
             NodeChannel channel = channels.getChannel(nodeId, protocol);
@@ -218,6 +219,9 @@ public final class Workload implements AutoCloseable {
         RandomGenerator random = ThreadLocalRandom.current();
         if (random.nextDouble() < httpFraction) {
             return Protocol.HTTP;
+        }
+        if (random.nextDouble() < FORWARDED_FRACTION) {
+            return Protocol.RESP_FORWARDED;
         }
         return random.nextBoolean() ? Protocol.RESP_ORDERED : Protocol.RESP_UNORDERED;
     }
