@@ -13,10 +13,13 @@ All runs are single, on a busy machine with 32 AMD EPYC vCPUs: 1da26b19 on 3 of 
 | Fault of the leader | 1da26b19: seconds outside; failed | Now | Leader moved after |
 |---|---|---|---|
 | None, first and last | 5 and 0; 0 | 0 and 0; 0 | |
-| Stopped half of the time | 12; 0 | CPU_RESULT | 1.1 s |
+| Stopped half of the time | 12; 0 | 7, of which 2 before the move; 0 | 1.1 s |
 | 1% loss | 7; 0 | 1; 0 | 0.8 s |
 | 5% loss | 12; 0 | 1; 0 | 0.3 s |
 | Unreachable from clients | 12; 920 | 1; 0 | See below |
+
+The five further seconds of the second case had 7 to 10% of steal time, as did a second before the fault, which was outside too. So that case meets its
+target of 2 s only if those are discounted; it needs a repetition on a quiet machine.
 
 ## Where the evidence comes from
 
