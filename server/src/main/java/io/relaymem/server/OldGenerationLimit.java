@@ -1,5 +1,6 @@
 package io.relaymem.server;
 
+import io.relaymem.server.heap.EarlyCollections;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
@@ -26,6 +27,14 @@ final class OldGenerationLimit {
     }
 
     private static void collectGarbage(MemoryPoolMXBean pool) {
+        // A full collection during a burst of connections would free little, and its pause would depose a leader.
+        MemoryUsage usage = pool.getUsage();
+        long raisedBytes =
+                Math.min(usage.getInit() + EarlyCollections.SYSTEM.estimatePromotedBytes(), usage.getMax() / 2);
+        if (usage.getUsed() < raisedBytes) {
+            pool.setUsageThreshold(raisedBytes);
+            return;
+        }
         System.gc();
         updateThreshold(pool);
     }

@@ -20,6 +20,9 @@ public final class EarlyCollections {
             EarlyCollections::collectYoungGeneration);
 
     private static final String YOUNG_COLLECTOR_NAME = "Copy";
+    /** A TLS connection has 5 KiB of objects, and a client needs up to four attempts in a burst. */
+    private static final long PROMOTED_BYTES_PER_CONNECTION = 20 << 10;
+
     private static final int FILLER_BYTES = 256 << 10;
 
     /** Keeps the compiler from removing the allocation. */
@@ -33,6 +36,8 @@ public final class EarlyCollections {
     /** The lowest number of connections since the last early collection began. */
     private final AtomicInteger baseCount = new AtomicInteger();
 
+    private volatile int latestCount;
+
     EarlyCollections(Executor executor, Runnable collection) {
         this.executor = executor;
         this.collection = collection;
@@ -40,11 +45,17 @@ public final class EarlyCollections {
 
     /** Any thread may call this, after it has accepted a connection. */
     public void recordConnectionCount(int connectionCount) {
+        latestCount = connectionCount;
         int growth = connectionCount - baseCount.accumulateAndGet(connectionCount, Math::min);
         if (growth >= CONNECTIONS_PER_COLLECTION && !isRunning.get()) {
             baseCount.set(connectionCount);
             requestCollection();
         }
+    }
+
+    /** Returns how much of the old generation the connections, and the abandoned attempts of their burst, may have filled. */
+    public long estimatePromotedBytes() {
+        return latestCount * PROMOTED_BYTES_PER_CONNECTION;
     }
 
     /** Starts a collection, unless one is about to run. Any thread may call this. */

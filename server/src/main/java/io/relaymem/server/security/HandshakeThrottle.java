@@ -61,7 +61,9 @@ final class HandshakeThrottle extends ChannelDuplexHandler implements Runnable {
         } else if (!hasStarted && queue.hasBacklog() && event instanceof ChannelInputShutdownEvent) {
             // The client has given up, because it cannot finish the handshake without sending.
             queue.removeHandshake(this);
-            loop.deferTask(context::close);
+            loop.deferTask(() -> {
+                var _ = context.close();
+            });
         } else {
             queue.removeHandshake(this);
             loop.deferTask(this);
