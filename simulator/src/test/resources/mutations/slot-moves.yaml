@@ -254,3 +254,11 @@
     - in: server.move.SlotPurge
       from: "if (names.isEmpty()) {"
       to: "if (true) {"
+
+- name: snapshot_omits_moved_evicted_ids
+  rule: A snapshot holds the evicted ids that a move has brought
+  test: scenario.SlotMoveTest#snapshotKeepsEvictedIdsOfAPartitionWithoutResults
+  edits:
+    - in: engine.store.RequestIdTable
+      from: "|| partitions[i].getEvictedDigest() != 0"
+      to: ""

@@ -23,6 +23,7 @@ import io.relaymem.engine.move.Move;
 import io.relaymem.engine.move.MoveCodec;
 import io.relaymem.engine.move.MoveCommand;
 import io.relaymem.engine.move.MoveStatus;
+import io.relaymem.engine.move.OwnerHint;
 import io.relaymem.engine.store.EngineState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -229,6 +230,50 @@ class SlotCopyTest {
     }
 
     @Test
+    void indexesThatTheSourceHasLostStayRefused() {
+        slots.set(HashSlots.computeSlot(toBytes("moving")));
+        source.applyOperations("moving", createRemember("a", "text", null));
+        source.engine.applyControl(500);
+        beginMove();
+
+        finishMove(InheritedIndexes.NONE.extendTo(600, List.of(new InheritedIndexes.Range(100, 499))));
+
+        RecallRequest valid = new RecallRequest.Get(toBytes("moving"), toBytes("a"), 99, false);
+        assertThat(target.recall(valid).memories).hasSize(1);
+        assertRecallFails(
+                target, new RecallRequest.Get(toBytes("moving"), toBytes("a"), 100, false), ErrorCode.INDEX_LOST);
+        // The target's own restores say nothing about the source's indexes.
+        assertThat(target.engine.getSlotTable().namesOwnIndex(valid, index -> index == 99))
+                .isFalse();
+        assertThat(target.engine
+                        .getSlotTable()
+                        .namesOwnIndex(
+                                new RecallRequest.Get(toBytes("moving"), toBytes("a"), 601, false),
+                                index -> index == 601))
+                .isTrue();
+    }
+
+    @Test
+    void hintChangesOwnershipOnlyWhenItOverridesAndHasAHigherVersion() {
+        slots.set(HashSlots.computeSlot(toBytes("moving")));
+        int slot = slots.nextSetBit(0);
+        applyAtSource(new MoveCommand.Initialize("c1", slots));
+
+        assertThat(applyAtSource(new MoveCommand.SetOwner(slots, new OwnerHint("c2", 1), false)))
+                .isEqualTo(MoveStatus.OUTDATED);
+        applyAtSource(new MoveCommand.SetOwner(slots, new OwnerHint("c2", 0), true));
+        assertThat(source.engine.getSlotTable().isOwned(slot)).isTrue();
+
+        applyAtSource(new MoveCommand.SetOwner(slots, new OwnerHint("c2", 1), true));
+        assertThat(source.engine.getSlotTable().isOwned(slot)).isFalse();
+        assertThat(applyAtSource(new MoveCommand.SetOwner(slots, new OwnerHint("c1", 2), true)))
+                .isEqualTo(MoveStatus.BUSY);
+        applyAtSource(new MoveCommand.FinishPurge(source.getNextIndex()));
+        applyAtSource(new MoveCommand.SetOwner(slots, new OwnerHint("c1", 2), true));
+        assertThat(source.engine.getSlotTable().isOwned(slot)).isTrue();
+    }
+
+    @Test
     void laterExportInterruptsTheEarlierOne() {
         reader.exportChunk(0, 0, 1);
         try (SlotReader later = source.engine.openSlotReader(slots)) {
@@ -330,6 +375,10 @@ class SlotCopyTest {
     }
 
     private void finishMove() {
+        finishMove(InheritedIndexes.NONE);
+    }
+
+    private void finishMove(InheritedIndexes inherited) {
         applyAtSource(new MoveCommand.Seal(move.id()));
         copyUntilComplete();
         EntryPosition seal = source.engine.getSlotTable().outgoing().seal();
@@ -339,7 +388,7 @@ class SlotCopyTest {
                         new EntryPosition(seal.epoch() - 1, seal.index(), seal.timestampMs()),
                         true,
                         reader.getLatestRequestTimeMs(),
-                        List.of(new MoveCommand.Inheritance(slots, InheritedIndexes.NONE)))))
+                        List.of(new MoveCommand.Inheritance(slots, inherited)))))
                 .isEqualTo(MoveStatus.FENCED);
     }
 

@@ -13,7 +13,7 @@ class RandomMovesTest {
     @Test
     void fixedSeedsPassAndMoveRequestIds() {
         long firstSeed = Long.getLong("moves.first", 1);
-        long seedCount = Long.getLong("moves.seeds", 100);
+        long seedCount = Long.getLong("moves.seeds", 40);
 
         List<long[]> counts = LongStream.range(firstSeed, firstSeed + seedCount)
                 .parallel()

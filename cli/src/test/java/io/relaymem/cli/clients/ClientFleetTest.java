@@ -1,17 +1,28 @@
 package io.relaymem.cli.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.api.HashSlots;
 import io.relaymem.api.Limits;
+import io.relaymem.api.RequestIds;
+import io.relaymem.api.WriteResult;
 import io.relaymem.cli.clients.ClientWorkload.Acknowledgement;
+import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.client.Change;
 import io.relaymem.client.NamespacedMemory;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
+import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
+import io.relaymem.cluster.fleet.ClusterAdmin;
+import io.relaymem.cluster.support.Polling;
+import io.relaymem.server.config.SettingsChange;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -19,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -29,6 +41,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Clients that are given one address of a fleet of two clusters. */
 class ClientFleetTest {
     private static final int CLUSTER_COUNT = 2;
+
+    private static final String NAMESPACE_IN_C1 = "{u1}moving";
 
     private static LocalFleet fleet;
     private static Endpoint endpoint;
@@ -63,6 +77,72 @@ class ClientFleetTest {
                     .as("%s redirects per write", redirectsPerWrite)
                     .isEqualTo(kind == ClientKind.REDIS_CLI);
         }
+    }
+
+    @Test
+    void stockClientsFollowSlotsToTheOtherClusterAndBack() {
+        List<ClientWorkload> workloads = Stream.of(ClientKind.REDIS_CLI, ClientKind.JEDIS, ClientKind.LETTUCE)
+                .map(kind -> new ClientWorkload(kind, endpoint))
+                .toList();
+        try (RelaymemClient reader = endpoint.connectJavaClient()) {
+            workloads.forEach(ClientWorkload::waitForWrites);
+            String requestId = RequestIds.generateId();
+            WriteResult first = reader.write(NAMESPACE_IN_C1, requestId, Change.remember("m", "text"));
+
+            for (int source = 0; source < CLUSTER_COUNT; source++) {
+                moveFirstHalf(source);
+                workloads.forEach(ClientWorkload::waitForWrites);
+                assertThat(reader.write(NAMESPACE_IN_C1, requestId, Change.remember("m", "text")))
+                        .isEqualTo(first);
+                assertThat(reader.listNamespaces(NAMESPACE_IN_C1, 10, null).names())
+                        .containsExactly(NAMESPACE_IN_C1);
+            }
+
+            workloads.forEach(workload -> workload.stopAndCheckWrites(reader));
+        } finally {
+            workloads.forEach(ClientWorkload::close);
+        }
+    }
+
+    @Test
+    void moveThatCannotSucceedIsRefusedBeforeItStarts() {
+        ClusterAdmin source = fleet.listAdmins().getFirst();
+        LocalCluster target = fleet.getClusters().getLast();
+        try (RelaymemClient client = endpoint.connectJavaClient()) {
+            IntStream.range(0, 20)
+                    .forEach(number -> client.write("{u1}large", Change.remember("m" + number, "x".repeat(60_000))));
+        }
+
+        assertThatThrownBy(() -> source.postCommand("/v1/slots/move", createMove(8_000, 8_999, "c2")))
+                .hasMessageContaining("cluster c2 already owns some of the slots 8000-8999");
+        assertThatThrownBy(() -> source.postCommand("/v1/slots/move", createMove(0, 9, "c1")))
+                .hasMessageContaining("to must name another cluster");
+        target.changeSettings(new SettingsChange(1L << 20, null));
+        try {
+            assertThatThrownBy(() -> source.postCommand("/v1/slots/move", createMove(0, 8_191, "c2")))
+                    .hasMessageContaining("max-memory of cluster c2 leaves");
+        } finally {
+            target.changeSettings(new SettingsChange(target.getOptions().maxMemoryBytes(), null));
+        }
+        assertThat(source.fetchJson("/v1/slots").get("outgoing").isNull()).isTrue();
+    }
+
+    private static void moveFirstHalf(int sourceIndex) {
+        ClusterAdmin source = fleet.listAdmins().get(sourceIndex);
+        source.postCommand("/v1/slots/move", createMove(0, 8_191, "c" + (CLUSTER_COUNT - sourceIndex)));
+        Polling.waitUntil(
+                "the end of the move",
+                ClusterFixture.TIMEOUT,
+                () -> source.fetchJson("/v1/slots")
+                        .at("/ranges/0/state")
+                        .asText()
+                        .equals("absent"));
+    }
+
+    private static JsonNode createMove(int firstSlot, int lastSlot, String target) {
+        ObjectNode request = JsonNodeFactory.instance.objectNode().put("to", target);
+        request.putArray("slots").addArray().add(firstSlot).add(lastSlot);
+        return request;
     }
 
     @Test

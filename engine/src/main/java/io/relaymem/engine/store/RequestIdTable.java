@@ -244,7 +244,8 @@ public final class RequestIdTable implements SummarySection {
         ByteBuffer output =
                 Buffers.allocate(maxBytes).putLong(getFingerprintCount()).putLong(displacedResultCount);
         for (int i = 0; i < partitions.length; i++) {
-            if (partitions[i].getResults().getEntries().getTailOffset() > 0) {
+            // A slot move can bring evicted ids to a partition that has never had a result.
+            if (partitions[i].getResults().getEntries().getTailOffset() > 0 || partitions[i].getEvictedDigest() != 0) {
                 partitions[i].encodeSummary(output.put((byte) i));
             }
         }

@@ -43,7 +43,8 @@ public final class SlotTotals {
 
     private long sumField(BitSet slots, int field) {
         long sum = 0;
-        for (int slot = partition; slot < HashSlots.SLOT_COUNT; slot += EngineState.PARTITION_COUNT) {
+        int firstSlot = Math.max(0, slots.nextSetBit(0)) / EngineState.PARTITION_COUNT * EngineState.PARTITION_COUNT;
+        for (int slot = firstSlot + partition; slot < slots.length(); slot += EngineState.PARTITION_COUNT) {
             sum += slots.get(slot) ? totals[getOffset(slot) + field] : 0;
         }
         return sum;

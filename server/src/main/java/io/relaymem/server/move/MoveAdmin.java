@@ -169,12 +169,19 @@ public final class MoveAdmin {
                 request.to(),
                 TokenEntry.hashToken(MoveKeys.deriveKey(config.secretFile(), request.to())),
                 request.slots(),
-                getEngine().estimateSlotBytes(slots),
+                estimateCountedBytes(slots),
                 describeVectorFormat(),
                 isRecorded);
         byte[] body = RecordFiles.formatRecord(admit).getBytes(UTF_8);
         return sendRequest(
                 target.join().getMaster(), new ClusterClient.Request(ADMIT_PATH, token, body, ADMIT_TIMEOUT_MS));
+    }
+
+    /** Gives the slots their share of what max-memory counts besides the records, such as the namespaces' overhead. */
+    private long estimateCountedBytes(BitSet slots) {
+        long allBytes = getEngine().estimateSlotBytes(SlotRange.toBitSet(List.of(SlotRange.ALL)));
+        double share = (double) getEngine().estimateSlotBytes(slots) / Math.max(1, allBytes);
+        return Math.round(share * (double) getEngine().getStatistics().logicalBytes());
     }
 
     private Reply admitSource(MoveRequests.Admit request) {
@@ -266,7 +273,10 @@ public final class MoveAdmin {
     }
 
     private String describeVectorFormat() {
-        return "vectors of " + config.settings().dimension() + " dimensions";
+        return "%s vectors of %d dimensions"
+                .formatted(
+                        getEngine().getSettings().getWriteVectorType(),
+                        config.settings().dimension());
     }
 
     private Reply sendRequest(FleetNode node, ClusterClient.Request request) {

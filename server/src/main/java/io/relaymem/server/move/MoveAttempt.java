@@ -92,6 +92,7 @@ final class MoveAttempt {
         if (recorded == null) {
             return;
         }
+        reportStep(failure == null ? "ending this attempt" : "failed, because " + failure);
         nextMoveId = failure == null ? context.ports().createMoveId() : 0;
         if (recorded.seal() != null && maySendFence) {
             steps.sendCommand(move.target(), new MoveCommand.Abort(move), status -> {
@@ -125,6 +126,11 @@ final class MoveAttempt {
     private void releaseSlots() {
         restartSteps();
         steps.commitCommand(new MoveCommand.Release(move.id()), _ -> {});
+        reportStep("fenced");
+    }
+
+    private void reportStep(String description) {
+        context.ports().reportStep(move, description);
     }
 
     private void beginCopy(Move ownMove) {
@@ -132,6 +138,7 @@ final class MoveAttempt {
         move = ownMove;
         nextMoveId = 0;
         maySendFence = false;
+        reportStep("copying");
         SlotCopy started = new SlotCopy(context, steps, move, maxBytesPerSecond, this::onCopyFailure);
         copy = started;
         steps.sendCommand(move.target(), this::encodeBegin, status -> {
@@ -181,12 +188,16 @@ final class MoveAttempt {
     }
 
     private void sealSlots(SlotCopy running) {
+        // Links this code before clients wait for it.
+        var _ = createFence(running, new EntryPosition(0, 0, 0));
+        reportStep("sealing");
         isSealRequested = true;
         sealDeadlineNanos = context.ports().getNowNanos() + context.limits().sealTimeoutNanos();
         steps.commitCommand(new MoveCommand.Seal(move.id()), _ -> {
             OutgoingMove recorded = context.getTable().findOutgoing(move.id());
             EntryPosition seal = recorded == null ? null : recorded.seal();
             if (seal != null) {
+                reportStep("sealed");
                 running.runRound(seal.index(), () -> sendFence(running, seal));
             }
         });
@@ -194,22 +205,26 @@ final class MoveAttempt {
 
     private void sendFence(SlotCopy finished, EntryPosition seal) {
         maySendFence = true;
-        // Sealed slots keep expiring, and the last chunks may have shown that.
-        long timestampMs = context.replica().getState().getApplied().getTimestampMs();
-        MoveCommand.Fence fence = new MoveCommand.Fence(
-                move,
-                finished.getChunkCounts(),
-                new EntryPosition(seal.epoch(), seal.index(), timestampMs),
-                finished.hasExpiringMemories(),
-                finished.getLatestRequestTimeMs(),
-                listInheritances(seal.index()));
-        steps.sendCommand(move.target(), fence, status -> {
+        reportStep("fencing");
+        steps.sendCommand(move.target(), createFence(finished, seal), status -> {
             if (status == MoveStatus.FENCED) {
                 releaseSlots();
             } else {
                 endMove("cluster " + move.target() + " discarded the copy");
             }
         });
+    }
+
+    private MoveCommand.Fence createFence(SlotCopy finished, EntryPosition seal) {
+        // Sealed slots keep expiring, and the last chunks may have shown that.
+        long timestampMs = context.replica().getState().getApplied().getTimestampMs();
+        return new MoveCommand.Fence(
+                move,
+                finished.getChunkCounts(),
+                new EntryPosition(seal.epoch(), seal.index(), timestampMs),
+                finished.hasExpiringMemories(),
+                finished.getLatestRequestTimeMs(),
+                listInheritances(seal.index()));
     }
 
     private List<MoveCommand.Inheritance> listInheritances(long sealIndex) {
@@ -219,8 +234,9 @@ final class MoveAttempt {
                         .toList();
         SlotEntries entries = context.getTable().entries();
         List<MoveCommand.Inheritance> inheritances = new ArrayList<>();
-        move.slots().stream()
-                .mapToObj(slot -> entries.getEntry(slot).inherited())
+        entries.getRuns().stream()
+                .filter(run -> !move.slots().get(run.first(), run.last() + 1).isEmpty())
+                .map(run -> run.entry().inherited())
                 .distinct()
                 .forEach(inherited -> {
                     BitSet slots =

@@ -1,5 +1,6 @@
 package io.relaymem.server.move;
 
+import io.relaymem.engine.move.Move;
 import io.relaymem.engine.move.MoveStatus;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ public interface MovePorts {
 
     /** Runs {@code task} outside any call of the replica, and then polls the replica. Any thread may call this. */
     void scheduleTask(long delayNanos, Runnable task);
+
+    /** Tells the operator about a step of {@code move}. */
+    void reportStep(Move move, String description);
 
     /** Runs {@code task} on a thread that may be busy for a millisecond. */
     void runInBackground(Runnable task);

@@ -19,7 +19,7 @@ public final class MoveReceiver {
     private final MoveContext context;
     private IndexJump proposedJump = new IndexJump(0, 0);
 
-    /** The epoch in which {@link #proposedJump} was proposed. It ends when the jump is applied or lost. */
+    /** The epoch in which {@link #proposedJump} was proposed. The jump ends that epoch. */
     private long proposalEpoch;
 
     public MoveReceiver(MoveContext context) {
@@ -48,7 +48,11 @@ public final class MoveReceiver {
                     jumpAbove(fence.seal().index(), fence.seal().epoch());
                 case MoveCommand.Abort _ -> {}
             }
-            context.submitCommand(command, encoded, callback);
+            context.submitCommand(command, encoded, status -> {
+                // The replica drops a jump if it has just stopped accepting writes.
+                proposalEpoch = status == MoveStatus.TOO_EARLY ? 0 : proposalEpoch;
+                callback.accept(status);
+            });
         }
     }
 

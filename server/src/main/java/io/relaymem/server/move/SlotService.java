@@ -6,6 +6,7 @@ import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.consensus.Replica;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.move.Move;
 import io.relaymem.engine.move.MoveStatus;
 import io.relaymem.engine.move.SlotEntries;
 import io.relaymem.engine.move.SlotTable;
@@ -19,14 +20,19 @@ import io.relaymem.server.request.Refusals;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.security.NodeTls;
 import java.security.SecureRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a node's {@link SlotMover} and {@link MoveReceiver} on real threads and sockets, which it starts at the first move. */
 public final class SlotService implements MovePorts {
     /** The endpoint at which a target receives commands. It takes a {@link MoveKeys key} instead of a token. */
     public static final String IMPORT_PATH = "/v1/slots/import";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SlotService.class);
 
     /** What exists once the node has loaded its data. */
     record Parts(MoveContext context, SlotMover mover, MoveReceiver receiver) {}
@@ -37,7 +43,8 @@ public final class SlotService implements MovePorts {
     private volatile @Nullable Parts parts;
     private volatile @Nullable FleetRouter fleet;
     private @Nullable ClusterClient client;
-    private @Nullable CommandSender sender;
+    private volatile @Nullable CommandSender sender;
+    private boolean isWarm;
     private SlotEntries reportedEntries = SlotTable.UNINITIALIZED.entries();
 
     public SlotService(ReplicaGateway replica, Consumer<Throwable> onFatalError) {
@@ -74,6 +81,14 @@ public final class SlotService implements MovePorts {
         if (loaded.context.getTable().entries() != reportedEntries) {
             reportedEntries = loaded.context.getTable().entries();
             router.onSlotsChanged();
+            SlotTable table = loaded.context.getTable();
+            if (!isWarm && (table.outgoing() != null || !table.incoming().isEmpty())) {
+                isWarm = true;
+                readers.execute(() -> {
+                    var _ = MoveWarmup.runMoves();
+                    router.refreshShards(Runnable::run, () -> {});
+                });
+            }
         }
     }
 
@@ -126,6 +141,11 @@ public final class SlotService implements MovePorts {
     }
 
     @Override
+    public void reportStep(Move move, String description) {
+        LOGGER.info("The move to {} with version {}: {}", move.target(), move.version(), description);
+    }
+
+    @Override
     public void runInBackground(Runnable task) {
         readers.execute(task);
     }
@@ -133,7 +153,8 @@ public final class SlotService implements MovePorts {
     /** The first call loads classes and TLS files, so it must not run on the replica's thread. */
     @Override
     public void sendCommand(String cluster, byte[] command, Consumer<@Nullable MoveStatus> callback) {
-        readers.execute(() -> {
+        Executor executor = sender == null ? readers : Runnable::run;
+        executor.execute(() -> {
             Consumer<@Nullable MoveStatus> answer = status -> scheduleTask(0, () -> callback.accept(status));
             try {
                 var _ = getSender().sendCommand(cluster, command).thenAccept(answer);
@@ -172,7 +193,12 @@ public final class SlotService implements MovePorts {
         return client;
     }
 
-    synchronized CommandSender getSender() {
+    CommandSender getSender() {
+        CommandSender existing = sender;
+        return existing != null ? existing : createSender();
+    }
+
+    private synchronized CommandSender createSender() {
         if (sender == null) {
             sender = new CommandSender(
                     getFleet(), getClient(), replica.getConfig().secretFile());

@@ -1,5 +1,6 @@
 package io.relaymem.simulator.fleet;
 
+import io.relaymem.engine.move.Move;
 import io.relaymem.engine.move.MoveCommand;
 import io.relaymem.engine.move.MoveStatus;
 import io.relaymem.server.move.MoveContext;
@@ -92,6 +93,11 @@ public final class NodeMovers implements ClusterObserver {
                     node.callReplica(_ -> task.run());
                 }
             });
+        }
+
+        @Override
+        public void reportStep(Move move, String description) {
+            node.reportAction("move with version " + move.version() + ": " + description);
         }
 
         @Override

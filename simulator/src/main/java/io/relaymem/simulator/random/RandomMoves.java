@@ -193,7 +193,6 @@ public final class RandomMoves {
         requireOneMoreMove();
         for (int i = 0; i < checks.size(); i++) {
             FleetMember member = fleet.getMembers().get(i);
-            discardAbandonedImports(member);
             checks.get(i).requireEqualDigests(member.getCluster().getNodes());
             requireOnlyOwnedMemories(member);
         }
@@ -215,19 +214,12 @@ public final class RandomMoves {
                 () -> fleet.isSettled() && fleet.findOwner(namespace).equals(target));
     }
 
-    private void discardAbandonedImports(FleetMember member) {
-        retryUntil(
-                member.name() + " has no incoming move",
-                () -> abortMove(member),
-                () -> fleet.isSettled()
-                        && history.getTable(member.name()).incoming().isEmpty());
-    }
-
     private void requireOnlyOwnedMemories(FleetMember member) {
         SimulatedNode node = member.getCluster().getNodes().getFirst();
         SimulatedCluster cluster = member.getCluster();
-        fleet.runUntil(
-                node + " has applied the history",
+        retryUntil(
+                node + " has applied the history, and " + member.name() + " has no move",
+                () -> abortMove(member),
                 () -> fleet.isSettled()
                         && history.getTable(member.name()).incoming().isEmpty()
                         && node.getEngine().getAppliedIndex()

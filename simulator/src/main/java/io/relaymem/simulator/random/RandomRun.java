@@ -28,6 +28,7 @@ public final class RandomRun {
     private static final int RETENTION_SEED_INTERVAL = 17;
 
     private static final int CONNECTION_SEED_INTERVAL = 199;
+    private static final int MOVE_SEED_INTERVAL = 97;
     private static final int MEMBERSHIP_SEED_INTERVAL = 19;
 
     /** What a run did. {@code failure} is null if it passed. */
@@ -104,6 +105,9 @@ public final class RandomRun {
                 }
                 if (Math.floorMod(seed, MEMBERSHIP_SEED_INTERVAL) == 0) {
                     MembershipRun.runSeed(seed, tracer);
+                }
+                if (Math.floorMod(seed, MOVE_SEED_INTERVAL) == 0) {
+                    var _ = RandomMoves.runSeed(seed, tracer);
                 }
             } catch (RuntimeException | AssertionError error) {
                 failure = error;

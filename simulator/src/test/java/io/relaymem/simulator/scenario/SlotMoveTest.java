@@ -363,6 +363,38 @@ class SlotMoveTest {
     }
 
     @Test
+    void snapshotKeepsEvictedIdsOfAPartitionWithoutResults() {
+        ClusterSettings settings = ClusterSettings.DEFAULT
+                .withEngine(ClusterSettings.DEFAULT
+                        .engine()
+                        .withRequestIdRetentionMs(100)
+                        .withMaxRequestIdCount(20))
+                .withSnapshotLimits(new SnapshotLimits(200, 200, 0, 1 << 20, 0));
+        try (MoveScript script = new MoveScript(settings, MoveLimits.DEFAULT, 1, _ -> {}, _ -> {})) {
+            WriteRequest write = script.createRemember("a", Operation.NO_TTL);
+            script.commitWrite(script.source, write);
+            script.fleet.getEvents().runFor(3 * SECOND);
+            script.commitWrite(
+                    script.source,
+                    Requests.createWrite("n1", "r", Requests.createRemember("b", "text", Operation.NO_TTL)));
+            script.completeMove(script.source, script.target);
+            script.target.script().replicateLogs();
+
+            script.target.script().getNode(2).restartProcess(CrashKind.PROCESS);
+
+            assertThat(script.target
+                            .script()
+                            .getNode(2)
+                            .getEngine()
+                            .getSlotTable()
+                            .isInitialized())
+                    .isTrue();
+            assertThat(script.commitWrite(script.target, write).status())
+                    .isEqualTo(WriteStatus.REQUEST_ID_EXPIRED.getCode());
+        }
+    }
+
+    @Test
     void targetRestartsFromTheSnapshotsThatItTookDuringTheCopy() {
         ClusterSettings settings =
                 ClusterSettings.DEFAULT.withSnapshotLimits(new SnapshotLimits(1_000, 1_000, 0, 1 << 20, 0));
