@@ -48,5 +48,8 @@ the detection with the real Java and Python clients. Stopping at `CLUSTER INFO` 
 Comparing the slot tables before and after the whole backup would repeat everything during a long rebalance. Instead each file's header names the slots that its cluster owned at its index, without sealed ones, and the
 command repeats only the clusters whose slots have changed, until the headers partition the slots. A node refuses a snapshot if its ownership changed while that was written. So a restore can check the files alone.
 
+A host's fleet file is not rewritten after a move, and would then accept exactly the outdated backup. `init-node` has no token, so `/health` names a cluster's slots, and `init-node` refuses those that another cluster reports.
+A cluster that it cannot reach is not checked.
+
 **What stands in the way.** A restored cluster serves its backup's slots at once, before anyone can tell it that some have moved. So the tools refuse a backup whose slots differ from the present ones, although one from
 before the cluster gave slots away holds all that is needed. Accepting it needs a restored node that serves nothing until it has the other clusters' versions.

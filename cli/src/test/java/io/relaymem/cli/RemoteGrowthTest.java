@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,7 +88,19 @@ class RemoteGrowthTest {
         Files.delete(fault);
         assertThat(runFleet("add-cluster", newHosts, command).requireOutput())
                 .contains("'install' for 1 hosts", "Cluster c2 serves");
+        Path outdatedFiles = directory.resolve("outdated");
+        PathUtils.copyDirectory(directory.resolve("out/hosts/127.0.0.1"), outdatedFiles);
+        runFleet("backup", "--output=" + outdatedFiles).requireOutput();
         runFleet("remove-cluster", "c1", command).requireOutput();
+        Commands.assertOneLineError(
+                Commands.runCommand(
+                        "fleet",
+                        "init-node",
+                        "--config",
+                        outdatedFiles.resolve("node.json"),
+                        "--restore",
+                        outdatedFiles.resolve("c1.backup")),
+                "cluster c2 owns the slots 0-16383");
         assertThat(runFleet("set", "--max-memory=200m").requireOutput()).contains("vector-type int8");
 
         assertThat(directory.resolve("machines/127.0.0.1/pid")).doesNotExist();

@@ -1,5 +1,6 @@
 package io.relaymem.cluster.fleet;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.RestoreTarget;
@@ -11,14 +12,20 @@ import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
 import io.relaymem.server.config.FleetMembership;
+import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.PathChecks;
+import io.relaymem.server.config.SlotRange;
+import io.relaymem.server.config.TlsConfig;
 import io.relaymem.server.security.NodeRestorer;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.WitnessDirectory;
 import io.relaymem.storage.file.LocalDisk;
 import io.relaymem.storage.snapshot.BackupFile;
+import io.relaymem.storage.snapshot.BackupOwner;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +51,10 @@ public final class NodeInitializer {
                         .formatted(node.id(), config.clusterName()));
             }
         });
+        BackupOwner owner = backup == null ? null : backup.readHeader().owner();
+        if (owner == null || owner.clusterName().equals(config.clusterName())) {
+            requireNoOtherOwner(config, owner == null ? config.listSlots() : SlotRange.parseSlots(owner.slots()));
+        }
         // Below three nodes, no quorum could verify a disk.
         DiskStatus status = config.nodes().size() < 3 ? DiskStatus.CURRENT : DiskStatus.UNVERIFIED;
         HardState hardState = HardState.INITIAL
@@ -60,6 +71,45 @@ public final class NodeInitializer {
             backup.readHeader().requireDimension(config.settings().dimension());
             NodeRestorer.restoreBackup(config.toStorageConfig(), hardState, backup);
         }
+    }
+
+    /** This host's fleet file may predate a move, so the other clusters that answer are asked whether they own any of {@code slots}. */
+    private static void requireNoOtherOwner(NodeConfig config, List<SlotRange> slots) {
+        FleetMembership fleet = config.fleet();
+        if (fleet == null || slots.isEmpty() || !PathChecks.isPresent(fleet.file())) {
+            return;
+        }
+        TlsConfig tls = config.security().tls();
+        Credentials credentials = tls == null ? Credentials.NONE : Credentials.NONE.withCaFile(tls.caFile());
+        List<FleetCluster> others = FleetMap.readFile(fleet.file()).clusters().stream()
+                .filter(cluster -> !cluster.name().equals(config.clusterName()))
+                .toList();
+        ParallelTasks.runAll(others, ClusterAdmin.QUERY_CONCURRENCY, cluster -> {
+            BitSet commonSlots = SlotRange.toBitSet(fetchMovedSlots(cluster, credentials));
+            commonSlots.and(SlotRange.toBitSet(slots));
+            if (!commonSlots.isEmpty()) {
+                throw new ClusterException(
+                        "cluster %s owns the slots %s, which this disk would serve too; use the current fleet.json and a backup from after the last move"
+                                .formatted(cluster.name(), SlotRange.formatSlots(SlotRange.fromBitSet(commonSlots))));
+            }
+        });
+    }
+
+    /** Returns the slots of the first node that serves; none if no node does, or if the cluster has never taken part in a change. */
+    private static List<SlotRange> fetchMovedSlots(FleetCluster cluster, Credentials credentials) {
+        for (FleetNode node : cluster.listMembers()) {
+            try {
+                JsonNode health = new AdminClient(node.host(), node.httpPort(), credentials)
+                        .get("/health")
+                        .parseJson();
+                if (health.path("serves_recalls").asBoolean()) {
+                    return SlotRange.parseSlots(health.path("slots").asText());
+                }
+            } catch (ClusterException _) {
+                // The nodes of a new fleet do not run yet.
+            }
+        }
+        return List.of();
     }
 
     /** A formatted disk makes all of {@code nodes} voters, whatever the members have become since the file was written. */

@@ -10,6 +10,7 @@ import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.move.MoveAdmin;
 import io.relaymem.server.move.SlotService;
 import io.relaymem.server.request.Refusals;
@@ -138,9 +139,11 @@ public final class OperatorEndpoints {
         ClusterView view = statusSource.getView();
         Zones zones = statusSource.getZoneStore().getZones();
         int nodeId = statusSource.getConfig().nodeId();
+        SlotTable table = view.servesRecalls() ? replica.getEngine().getSlotTable() : SlotTable.UNINITIALIZED;
+        String slots = table.isInitialized() ? statusSource.getConfig().formatOwnedSlots(table) : null;
         exchange.sendJson(
                 view.servesRecalls() && !zones.isDrained(nodeId) ? 200 : 503,
-                StatusJson.renderHealth(view, zones, nodeId));
+                StatusJson.renderHealth(view, zones, nodeId, slots));
     }
 
     /** It needs no quorum, which a restart would not restore, but gets no reply if the replica's loop hangs. */

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class StatusJson {
     private StatusJson() {}
 
-    public static String renderHealth(ClusterView view, Zones zones, int nodeId) {
-        return putView(JsonNodeFactory.instance.objectNode(), view)
+    /** {@code slots} is null unless the node serves in a fleet that has changed. A restore, which has no token, reads them here. */
+    public static String renderHealth(ClusterView view, Zones zones, int nodeId, @Nullable String slots) {
+        return putView(JsonNodeFactory.instance.objectNode().put("slots", slots).removeNulls(), view)
                 .put("zone", zones.findZone(nodeId))
                 .put("drained", zones.isDrained(nodeId))
                 .toString();
