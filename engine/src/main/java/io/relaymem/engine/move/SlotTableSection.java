@@ -8,12 +8,16 @@ import java.nio.ByteBuffer;
 public final class SlotTableSection implements SummarySection {
     private volatile SlotTable table = SlotTable.UNINITIALIZED;
 
+    /** The replica reads the digest after each batch of entries, so it is not computed then. */
+    private long digest;
+
     /** Any thread may call this. */
     public SlotTable getTable() {
         return table;
     }
 
     public void setTable(SlotTable newTable) {
+        digest = newTable.isInitialized() ? StableHash.HASHER.hashBytesToLong(newTable.encode()) : 0;
         table = newTable;
     }
 
@@ -24,12 +28,11 @@ public final class SlotTableSection implements SummarySection {
 
     @Override
     public void restoreSection(ByteBuffer input) {
-        table = SlotTable.decode(input);
+        setTable(SlotTable.decode(input));
     }
 
-    /** Takes time in proportion to the number of slot ranges. */
     @Override
     public long getSectionDigest() {
-        return table.isInitialized() ? StableHash.HASHER.hashBytesToLong(table.encode()) : 0;
+        return digest;
     }
 }

@@ -44,6 +44,7 @@ public final class EngineState implements AutoCloseable {
     private final List<MemoryStore> stores;
     private final RequestIdTable requestIds;
     private Settings settings;
+    private long settingsHash;
     private long lastTimestampMs;
 
     public EngineState(int dimension, Settings settings, long hashSeed) {
@@ -51,6 +52,7 @@ public final class EngineState implements AutoCloseable {
         Hasher64 tableHasher = Hashing.polymurHash2_0(0, hashSeed);
         this.dimension = dimension;
         this.settings = settings;
+        this.settingsHash = settings.computeHash();
         this.stores = IntStream.range(0, PARTITION_COUNT)
                 .mapToObj(partition -> new MemoryStore(this, partition, tableHasher))
                 .toList();
@@ -175,6 +177,7 @@ public final class EngineState implements AutoCloseable {
 
     public void setSettings(Settings settings) {
         this.settings = settings;
+        this.settingsHash = settings.computeHash();
     }
 
     public EvictionPolicy createEvictionPolicy(int commandVersion, long timestampMs) {
@@ -200,7 +203,7 @@ public final class EngineState implements AutoCloseable {
         return StableHash.HASHER.hashLongLongLongToLong(
                         sumStores(MemoryStore::getDigest),
                         requestIds.getVersion2Ids().getDigest(),
-                        settings.computeHash())
+                        settingsHash)
                 + sections.computeDigest();
     }
 
