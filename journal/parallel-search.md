@@ -29,6 +29,9 @@ A search offers its work again at every step, so it gains workers that become id
 
 The CPU time hardly differs with 16 clients, which leave few workers to help. So the rise from 27 ms is probably shared memory bandwidth, and not the helpers' coordination.
 
+The cursor costs a small search four uncontended locks. `SearchBenchmark 300 1000 64` took 8.3 to 11.2 µs before 3d3be063 and 7.8 to 10.5 with it, in eight simultaneous pairs, with
+medians of 9.6 and 9.7. A path without the cursor for one step was written and dropped, since these runs could not show its gain.
+
 ## Approximate search: not built
 
 The aim for `"exact": false` is twice the searches a second of pgvector's HNSW at a recall of 0.97. A user's review measured that at 567 a second on five cores, so it means about 1 to 4 ms of CPU, by its tuning. These estimates

@@ -12,7 +12,7 @@
 | | **The node that encodes the command** | Kept. The content hash is still that of float32, or a retry after a change of the setting would be a conflict. |
 | What does a search read? | The existing index beside the record | 2,550 bytes for int8, or 2,000 with only the coarse codes |
 | | The index as the only copy, with the record's vector in two 4-bit halves | Reasoned: the fastest, but pins, checksums, digests and snapshots all need a record that is whole and immutable |
-| | **The records themselves**, through the version index | Kept: 1,513 bytes, and no new structure |
+| | **The records themselves**, through the version index (3d3be063) | Kept: 1,513 bytes, and no new structure |
 
 ## Precision
 
