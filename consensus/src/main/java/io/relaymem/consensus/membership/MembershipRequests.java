@@ -7,6 +7,7 @@ import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.MembershipChange;
 import io.relaymem.consensus.replication.ControlRequests;
+import io.relaymem.consensus.request.BarrierSubmission;
 import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MembershipRequest;
 import io.relaymem.consensus.request.ReadSubmission;
@@ -19,7 +20,6 @@ import io.relaymem.consensus.view.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Repeats the operator's requests to add or remove a node, each against the applied membership, until they are fulfilled. */
@@ -116,7 +116,7 @@ public final class MembershipRequests {
     }
 
     /** A request first passes the barrier of all namespaces, so that an outdated membership does not answer it. */
-    private final class Pending implements ReadSubmission {
+    private final class Pending implements BarrierSubmission {
         final MembershipRequest request;
         final Consumer<MaintenanceOutcome> callback;
         final long deadlineNanos = context.getNowNanos() + context.getTimeouts().migrationNanos();
@@ -166,26 +166,6 @@ public final class MembershipRequests {
             controlRequests.requestEntry(
                     Layer.RAFT, EntryType.MEMBERSHIP, change.next().revision(), change.encode());
             return null;
-        }
-
-        @Override
-        public long getNamespaceHash() {
-            return ALL_NAMESPACES;
-        }
-
-        @Override
-        public long getMinIndex() {
-            return -1;
-        }
-
-        @Override
-        public boolean namesIndex(LongPredicate condition) {
-            return false;
-        }
-
-        @Override
-        public boolean mayHaveDueMemory(long timeMs) {
-            return false;
         }
 
         @Override

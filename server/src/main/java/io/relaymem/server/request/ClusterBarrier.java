@@ -1,10 +1,8 @@
 package io.relaymem.server.request;
 
-import io.relaymem.api.RecallRequest;
-import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.request.BarrierSubmission;
 import io.relaymem.consensus.request.Refusal;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -12,26 +10,7 @@ import java.util.function.Supplier;
  * Both run on the replica's thread, which a dependent stage must leave.
  */
 public record ClusterBarrier<T>(long deadlineNanos, Supplier<T> reader, CompletableFuture<T> result)
-        implements ReadSubmission {
-    @Override
-    public long getNamespaceHash() {
-        return ALL_NAMESPACES;
-    }
-
-    @Override
-    public long getMinIndex() {
-        return RecallRequest.LINEARIZABLE;
-    }
-
-    @Override
-    public boolean namesIndex(LongPredicate condition) {
-        return false;
-    }
-
-    @Override
-    public boolean mayHaveDueMemory(long timeMs) {
-        return false;
-    }
+        implements BarrierSubmission {
 
     @Override
     public long getDeadlineNanos() {
