@@ -56,6 +56,19 @@ membership since the copy: two copies from the time of three nodes, and a third 
 `MembershipTest` has 17 scenarios, and `membership.yaml` 20 mutations, all caught. `MembershipRun` changes the membership under the simulator's faults, mostly by proposing straight to a leader, because few commands
 pass their barrier during a partition.
 
+After the correction above (dbd5414f), the runs 10,001 to 24,000 passed, with 95,859 committed changes. One lost write in 10,000 runs shows how rarely they reach an old disk at a change of the count, so that is weak evidence
+for those rules. The strength of the random runs against the mutations was not measured.
+
+On real processes, a script used the two endpoints under `./relaymem bench --address ... --workload steady`, with 3,000 namespaces and the Java client. **One run each**, on AMD EPYC vCPUs of a busy machine. The new node's time includes its start.
+
+| vCPUs, requests/s | Changes | Until a new node votes | A removal takes | Failed, wrong | Recall and write p99, longest write gap |
+|---|---|---|---|---|---|
+| 12, 3,500 | From 3 to 6 voters, then one follower removed | 3.2 to 3.4 s | 0.08 s | 0, 0 | 2.0 ms, 4.7 ms, 32 ms |
+| 2, 500 | From 3 to 5, three nodes moved with the leader among them, and back to 3 | 7 to 12 s | 0.05 to 0.42 s | 0, 0 | 25 ms, 59 ms, 309 ms |
+
+The first run ended early: the removed process still held the witness's lock when a node with its id started on the same host. A run that moved all five nodes completed its changes, but has no verdict, because `bench` reads back through
+the addresses with which it started. No node was killed or paused in these runs.
+
 Two more wrong guesses:
 
 - **That a removed node would learn of its removal in the core.** The members send it nothing, and drop its messages. In a server the hello of its next connection tells it, within about 2 s.
