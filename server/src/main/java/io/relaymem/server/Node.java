@@ -64,6 +64,7 @@ public final class Node implements AutoCloseable {
     private final List<RequestProcessor> processors;
     private final OperatorEndpoints operatorEndpoints;
     private final HealthMonitor health;
+    private final BusyDetector busyDetector;
     private final GracefulStop gracefulStop;
     private final RequestWarmup requestWarmup;
 
@@ -93,6 +94,11 @@ public final class Node implements AutoCloseable {
                 processors.stream().map(RequestProcessor::getCounters).toList();
         counters.forEach(loopCounters -> host.getUsageService().addSampler(loopCounters.getNamespaceSampler()));
         health = new HealthMonitor(host, processors);
+        busyDetector = new BusyDetector(
+                () -> counters.stream()
+                        .mapToLong(RequestCounters::sumSuccessCounts)
+                        .sum(),
+                MonotonicClock.getNanos());
         gracefulStop = new GracefulStop(host, processors, budget);
         operatorEndpoints = new OperatorEndpoints(
                 host, host, new NodeMetrics(counters, budget, events, health), security.getTokens());
@@ -262,6 +268,7 @@ public final class Node implements AutoCloseable {
     private long runReplicaIteration() {
         RequestProcessor local = processors.getFirst();
         local.flushSubmissions();
+        host.setBusy(busyDetector.isBusy(local.getNowNanos()));
         long waitNanos = host.poll();
         if (host.isLoaded()) {
             reportApplyProgress(host.getEngine());

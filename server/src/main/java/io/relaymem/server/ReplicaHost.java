@@ -180,6 +180,12 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
         });
     }
 
+    void setBusy(boolean isBusy) {
+        if (isLoaded()) {
+            getReplica().setBusy(isBusy);
+        }
+    }
+
     /** Processes this iteration's input and sends the messages. Returns the nanoseconds until the next call is due. */
     long poll() {
         long waitNanos = isLoaded() ? pollReplica(getReplica()) : Long.MAX_VALUE;

@@ -3,6 +3,7 @@ package io.relaymem.server.request;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.parse.RequestKind;
 import io.relaymem.server.usage.NamespaceSampler;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -38,6 +39,12 @@ public final class RequestCounters {
 
     public long getSuccessCount(RequestKind kind) {
         return successCounts.getOpaque(kind.ordinal());
+    }
+
+    public long sumSuccessCounts() {
+        return Arrays.stream(RequestKind.values())
+                .mapToLong(this::getSuccessCount)
+                .sum();
     }
 
     public long getErrorCount(ErrorCode code) {
