@@ -84,7 +84,6 @@ public final class LoadGenerator implements AutoCloseable {
                 .map(_ -> new Measurements(traffic.durationSeconds(), sharding))
                 .toList();
         long startNanos = System.nanoTime();
-        io.relaymem.client.core.Variants.startNanos = startNanos;
         CompletableFuture<?> done = startStages(createTimedStages(traffic, measurements, startNanos));
         onStart.accept(startNanos);
         done.join();

@@ -236,11 +236,7 @@ final class ClusterRouter {
 
     /** Must precede the choice of the node, because only probed recalls gain from the leader. */
     private void choosePath(Call call, long nowNanos) {
-        if (call.lastNode == null
-                && call.path.usesProbes()
-                && !(planner.drawProbes()
-                        && probePolicy.allowsProbes()
-                        && Variants.get(Variants.PROBES, nowNanos) != 0)) {
+        if (call.lastNode == null && call.path.usesProbes() && !(planner.drawProbes() && probePolicy.allowsProbes())) {
             call.path = RecallPath.BARRIER;
         }
     }
