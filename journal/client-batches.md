@@ -38,7 +38,10 @@ Figures from before b3475442 are therefore not comparable. `java_client_count` a
 Probes are cheaper while few results fail, as the table shows. On 32 vCPUs at 700,000/s too many fail, and the client alternated between all probes and none; its recall p99 was 5.0 to 6.0 ms, against 4.2 to 4.4 on the barrier.
 After a suspension it now probes one batch in 16 until at most 2% fail (314b075f). The sample also keeps both paths compiled.
 
-Letting followers wait 2 ms instead of 0.4 ms for a commit did not lower the repeats on 12 vCPUs: 1.0% in both runs.
+Letting followers wait 2 ms instead of 0.4 ms for a commit did not lower the repeats on 12 vCPUs, where they were 1% anyway. On 32 vCPUs, 2.5 ms kept 63% of the recalls probed at 700,000/s, with 1.4% repeated, against about 9% probed before.
+That run also had two changes to the nodes. The margin is now 2.5 ms while the nodes' round trip is below 1.5 ms; on slower networks it raised the simulated p99.
+
+**One connection for each node and thread** until it has 256 unanswered recalls, instead of the least loaded of two: at 850,000/s on 32 vCPUs, 18.4 against 18.6 µs on the nodes, and a recall p99 of 7.9 against 23 ms, in one run each.
 
 **A wrong measurement.** Runs that forced the barrier had a constant recall p99 of 23 to 33 ms, and [earlier ones](loop-balancing.md#a-queue-that-stayed) 100 to 120 ms. The variant dropped a recall's probes *after* its node had been chosen.
 The only round trip that it ever measured was a cold one above 1 ms, so the client took the network for slow and preferred the leader, which got 2.3 times the recalls of a follower. The path is now chosen first.
@@ -53,4 +56,9 @@ The earlier variant was built in the same way, but was not run again.
 | Who creates the strings | The caller, at the first access (314b075f). Before, a backlog of results with 50 objects each made the collector a third of the profile. |
 
 With `--set client=api --threads 2` at 300,000/s on 12 vCPUs, the process took 18 to 41 µs a request before that last change, with ZGC, and 10 to 14 µs after it, with the parallel collector. The two were not timed apart. In both runs the
-two generator threads were saturated, in the second with creating the records and turning them back into bytes for the checker (31% of the process).
+two generator threads were saturated, in the second with creating the records and turning them back into bytes for the checker (31% of the process). The I/O threads took 4.3 µs a request. On 32 vCPUs, three such callers served 319,000 of 400,000/s at 12 µs, so there are now four.
+
+## What stands in the way
+
+On 32 vCPUs the generator takes 4.8 to 5.3 µs a request at 1,000,000/s, and on 12 it took 4.4 to 5.1 at 300,000/s. **The aim of 4 µs is missed**, but seven CPUs now suffice for about 1,300,000/s (calculated), more than the nodes serve.
+In a profile, the checker is 19%, creating requests 9%, `send` and `recv` 20%, and two cache misses on each reply's attempt and call 6%. No single part of the library is above 12%.

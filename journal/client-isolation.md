@@ -45,6 +45,8 @@ One run each against the same nodes, on 20 of 32 AMD EPYC vCPUs at a load averag
 | 40 counts/s beside 3,500 requests/s: the other users' recall p50, p99 | 2,589, 5,603 ms | 1.06, 13.0 ms |
 | The same: counts that succeed each second; refusals by the nodes each second | 12.0; 167 | 16.1; 0.4 |
 
+At 314b075f, on 12 vCPUs that ran nothing else: 8 concurrent counts alone reached 23.5/s. With 40/s offered beside 3,500 requests/s of the same client, 23.0/s succeeded, and the other users had a p99 of 3.3 ms for recalls and 7.9 ms for writes.
+
 ## Open
 
 - A client that has never scanned a namespace, and has no later request on that connection, still hedges its first long scan.

@@ -30,6 +30,9 @@ public final class ProbedRecall implements RecallGate {
      */
     private static final long SINGLE_ANSWER_MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(2_500);
 
+    /** The round trip includes queueing, so this exceeds the client's threshold for a slow network. */
+    private static final long SLOW_ROUND_TRIP_NANOS = TimeUnit.MICROSECONDS.toNanos(1_500);
+
     /** After a pause, the measured round trip can exceed a request's timeout. */
     private static final long MAX_COMMIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -62,7 +65,9 @@ public final class ProbedRecall implements RecallGate {
         this.reportedIndex = view.getReportedIndex(namespaceHash);
         this.committedIndex = view.getCommittedIndex(namespaceHash);
         this.arrivalNanos = nowNanos;
-        this.marginNanos = repeats ? COMMIT_TIMEOUT_MARGIN_NANOS : SINGLE_ANSWER_MARGIN_NANOS;
+        this.marginNanos = repeats || view.roundTripNanos() >= SLOW_ROUND_TRIP_NANOS
+                ? COMMIT_TIMEOUT_MARGIN_NANOS
+                : SINGLE_ANSWER_MARGIN_NANOS;
         this.remainingProvisionalCount = repeats ? MAX_PROVISIONAL_COUNT : 0;
     }
 
