@@ -230,19 +230,19 @@ final class ClusterRouter {
     }
 
     private boolean trySendSlowScan(Call call, long nowNanos) {
-        choosePath(call, nowNanos);
+        choosePath(call);
         return trySendCall(call, selectNode(call, nowNanos), nowNanos);
     }
 
     /** Must precede the choice of the node, because only probed recalls gain from the leader. */
-    private void choosePath(Call call, long nowNanos) {
+    private void choosePath(Call call) {
         if (call.lastNode == null && call.path.usesProbes() && !(planner.drawProbes() && probePolicy.allowsProbes())) {
             call.path = RecallPath.BARRIER;
         }
     }
 
     private @Nullable Node selectServingNode(Call call, long nowNanos) {
-        choosePath(call, nowNanos);
+        choosePath(call);
         Node preferred = probePolicy.selectNode(call, planner.isRateHigh(), nowNanos);
         return preferred != null && NodeSelector.isAvailable(preferred, call, nowNanos)
                 ? preferred
