@@ -33,19 +33,20 @@ regardless, because forgetting has a deadline. 32 GiB bounds the index's heap.
 ## Measurements
 
 Three nodes with 4,875,000 memories (snapshots of 3.4 to 3.7 GB), each configured for 4 cores, and `bench` at 30,200 writes/s and 3,800 recalls/s. They shared one disk and 20 of 32 AMD EPYC vCPUs with other
-jobs. The link to the wiped follower was limited with `tc ... htb rate 500mbit`, so that its transfer took a minute, as 20 GB does at 3 Gbit/s. One run each.
+jobs. The link to the wiped follower was limited with `tc ... htb rate 500mbit`, so that its transfer took a minute, as 20 GB does at 3 Gbit/s. The old code ran once, the new twice.
 
 | Follower | 1da26b19 | Now |
 |---|---|---|
-| Restarted after 40 s: until it served; downloads | 37 s; 1 | 26 s; **0** |
-| Wiped: the same | Not after 151 s; the third had begun | 85 s; **1** |
-| The leader's WAL segments: peak; 12 s later | 37; 11 | 51; 11 |
+| Restarted after 40 s: until it served; downloads | 37 s; 1 | 26 and 18 s; **0** |
+| Wiped: the same | Not after 151 s; the third had begun | 85 and 75 s; **1** |
+| The leader's WAL segments: peak; 12 s later | 37; 11 | 51 and 50; 11 |
 
 After the wiped node's installation, 2 million entries took about 17 s, close to what the limited link carries. So one read of 256 KiB at a time is enough.
-None of 22.5 million answers was wrong, no request failed, and the digests were equal.
+None of 43 million answers was wrong, no request failed, and the digests were equal.
 
-Latency was bad in that run: recall and write p99 were 344 and 418 ms, and 1 s in the worst second, which was just before the download began. Two nodes had to fsync every write on a disk
-that also deleted and rewrote the third's files, and other processes used 56% of the CPUs. We did not separate these causes, and have no such figures for the old code.
+Latency was bad in the first run: recall and write p99 were 344 and 418 ms, and 1 s in the worst second, which was just before the download began. Two nodes had to fsync every write on a disk
+that also deleted and rewrote the third's files, and other processes used 56% of the CPUs. In the second run, the worst
+second had 21 and 57 ms, no more than before the restart (15 and 55 ms), so the catch-up itself is probably not the cause. We have no such figures for the old code.
 
 ## What stands in the way
 

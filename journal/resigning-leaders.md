@@ -95,6 +95,8 @@ replaced. It halves only while a leader stays unimpaired, so a transfer that hel
 With 2% loss on all packets, the second transfer came 2.1 s after the first, not 5 s. The followers poll each 100 ms, and the bit had arrived
 together with the transfer. They now read the former leader's bit when the leader changes; it lasts for 10 s.
 
+At 400,000 requests/s on 20 shared vCPUs, close to saturation, no leader resigned in two runs of 25 s, although two nodes were briefly impaired.
+
 ## What stands in the way
 
 - One bit cannot say "less starved". With 16 busy loops on the leader's CPU and merely contended followers, the leader stayed.
