@@ -78,7 +78,8 @@ def compare_stores(stores):
             store.put(("warm-up", "u0"), "k", create_value(number), ttl=60)
     for name, (_, run_operation) in list_operations().items():
         for number in range(0 if "put" in name or name == "delete" else 1000):
-            run_operation(stores[0], number)
+            for store in stores:
+                run_operation(store, number)
     print(f"{'Median, ms':34} {'relaymem':>9} {'Postgres':>9}")
     for name, (call_count, run_operation) in list_operations().items():
         durations_ms = [[] for _ in stores]
