@@ -46,6 +46,9 @@ search 11.52 to 10.49, write 3.89 to 3.89. That is **0.45 µs a request, or 2% o
 
 The second checksum first grew every record by 4 bytes, and `OverheadTest` failed for the smallest memories. Now only records with a vector grow. At 1,024 dimensions a list no longer reads 4 KB of each result, and takes **4.7 µs instead of 10.8**; a get takes 1.3 instead of 1.7, and searches and writes are unchanged.
 
+**Two of those kernels delayed the compiler.** C2 takes methods by their rate of calls. The batched score and the broadcast ran once for each search, so in a fresh JVM without the warm-up they were compiled 2.5 s after the others, and searches
+took 55 µs meanwhile. One of three warm-ups ended without the broadcast. The score's kernel takes one vector again, and the broadcast (007493c9) is removed. `computeBounds` can be as late, but all six warm-ups without those two kernels waited for it.
+
 **The busiest namespace's lock.** A scratch program gave one engine its node's share of 900,000 requests/s, on four reading and two applying threads. Waiting for shard locks was 16% of applying and 8% of the recalls: each
 write waits for a whole recall, and readers enter between two writes.
 
@@ -69,7 +72,7 @@ In a second run, the kept variant gained only 1% (3.95 against 3.99), and a read
 | Copy texts in a loop of words instead of `copyMemory` | List 4.03 against 4.06 |
 | Force the inlining of `copyMemory`, `CRC32C.update` and the accessors | 0 to 4% in two pairs of processes |
 | The default trap limits; the default inlining limits | 5% each. They stay, for [cold starts](cold-start.md). |
-| One quantizer for each thread instead of each partition (kept) | Write 3.69 against 3.72 |
+| One quantizer for each thread instead of each partition (kept), with the next row | Write 3.69 against 3.72 |
 | The quantizer's maximum in integers (007493c9, since removed) | Write 3.91 against 3.90 |
 
 Prefetching across recalls had [lost before](engine-recall-replies.md), also [in a cluster](recall-path.md), and was not tried again.

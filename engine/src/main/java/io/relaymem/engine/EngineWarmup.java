@@ -50,13 +50,13 @@ public final class EngineWarmup implements RecallSink {
             for (int index = 1; index <= MEMORY_COUNT; index++) {
                 warmup.applyWrite(engine, index);
             }
-            for (int count = 0; count < TRIGGERING_SEARCH_COUNT; count++) {
-                var _ = warmup.measureSearchNanos(engine);
-            }
             // The first base and the first delta link classes for 19 and 13 ms, while all partitions wait.
             encodeSnapshot(engine);
             warmup.applyWrite(engine, MEMORY_COUNT + 1);
             encodeSnapshot(engine);
+            for (int count = 0; count < TRIGGERING_SEARCH_COUNT; count++) {
+                var _ = warmup.measureSearchNanos(engine);
+            }
             long deadline = System.nanoTime() + TIMEOUT.toNanos();
             while (!warmup.isSearchFast(engine) && System.nanoTime() - deadline < 0) {
                 LockSupport.parkNanos(POLL_INTERVAL.toNanos());

@@ -71,7 +71,10 @@ public final class QueryVector {
     public void computeScores(long[] addresses, int count, int[] scores) {
         double[] sums = laneSums;
         int simdLength = components.length & -SCORE_LANE_COUNT;
-        SimdKernels.computeExactSums(components, addresses, count, simdLength, sums);
+        for (int vector = 0; vector < count; vector++) {
+            SimdKernels.computeExactSums(
+                    components, addresses[vector], simdLength, sums, 2 * SCORE_LANE_COUNT * vector);
+        }
         for (int vector = 0; vector < count; vector++) {
             int firstSum = 2 * SCORE_LANE_COUNT * vector;
             double product = 0;

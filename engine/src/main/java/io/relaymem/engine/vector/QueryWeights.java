@@ -3,6 +3,7 @@ package io.relaymem.engine.vector;
 import static io.relaymem.engine.offheap.NativeMemory.clearBytes;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getUnsignedShort;
+import static io.relaymem.engine.offheap.NativeMemory.putLong;
 import static io.relaymem.engine.offheap.NativeMemory.putShort;
 import static io.relaymem.engine.vector.Species.VECTOR_BYTES;
 import static io.relaymem.engine.vector.VectorBlock.CODE_BITS;
@@ -65,9 +66,6 @@ public final class QueryWeights {
     /** For interleaved codes, one segment in which all 32-bit lanes of a SIMD vector are equal. */
     private final MemorySegment rowSegment;
 
-    /** The two 16-bit words that fill each SIMD vector of {@link #rowSegment}. */
-    private final int[] rowPairs;
-
     private final long[] columns;
 
     private float coefficient;
@@ -101,8 +99,7 @@ public final class QueryWeights {
         }
         laneMagnitudes = new float[Arrays.stream(firstLanes).max().orElse(0) + WORDS_PER_GROUP];
         boolean isInterleaved = VectorBlock.isInterleaved(dimension);
-        rowPairs = new int[isInterleaved ? 1 + 2 * CODES_PER_WORD * groupCount : 0];
-        rowSegment = allocateVectors(rowPairs.length);
+        rowSegment = allocateVectors(isInterleaved ? 1 + 2 * CODES_PER_WORD * groupCount : 0);
         columns = new long[isInterleaved ? VectorBlock.MAX_SCANNED_LANE_COUNT / Species.INTS.length() : 0];
     }
 
@@ -275,7 +272,7 @@ public final class QueryWeights {
         for (int row = 0; row < 2 * weightAddresses.length; row++) {
             long address = weightAddresses[row / 2] + (long) (row % 2) * Integer.BYTES;
             for (int position = 0; position < CODES_PER_WORD; position++) {
-                rowPairs[1 + row * CODES_PER_WORD + position] = getInt(address + position * VECTOR_BYTES);
+                putRowVector(1 + row * CODES_PER_WORD + position, getInt(address + position * VECTOR_BYTES));
             }
         }
         int evenSum = 0;
@@ -284,8 +281,15 @@ public final class QueryWeights {
             evenSum += getUnsignedShort(getSegmentAddress(0) + offset);
             oddSum += getUnsignedShort(getSegmentAddress(0) + offset + Short.BYTES);
         }
-        rowPairs[0] = (oddSum << Short.SIZE) | (char) evenSum;
-        SimdKernels.computeBroadcasts(rowPairs, rowSegment.address());
+        putRowVector(0, (oddSum << Short.SIZE) | (char) evenSum);
+    }
+
+    private void putRowVector(int index, int pair) {
+        long address = rowSegment.address() + index * VECTOR_BYTES;
+        long pairs = Integer.toUnsignedLong(pair) * 0x1_0000_0001L;
+        for (int i = 0; i < VECTOR_BYTES / Long.BYTES; i++) {
+            putLong(address + (long) i * Long.BYTES, pairs);
+        }
     }
 
     private static MemorySegment allocateVectors(int count) {

@@ -40,7 +40,6 @@ final class SimdKernels {
     private static final FloatVector FLOAT_ZERO = FloatVector.zero(FLOATS);
 
     private static final DoubleVector DOUBLE_ZERO = DoubleVector.zero(DOUBLES);
-    private static final IntVector INT_ZERO = IntVector.zero(INTS);
     private static final double[] ZEROS = new double[SCORE_LANE_COUNT];
 
     private SimdKernels() {}
@@ -125,35 +124,23 @@ final class SimdKernels {
     }
 
     /**
-     * Writes {@link #SCORE_LANE_COUNT} sums of the products of {@code query} with the float32 vector at each address, each
-     * followed by as many of that vector's squares. It reads {@code length} components, a multiple of that count.
+     * Writes from {@code firstSum} on {@link #SCORE_LANE_COUNT} sums of the products of {@code query} with the float32 vector at
+     * {@code address}, and then as many of that vector's squares. It reads {@code length} components, a multiple of that count.
+     * The compiler takes methods by their rate of calls, and with one call for each search it took this one seconds later.
      */
-    static void computeExactSums(double[] query, long[] addresses, int count, int length, double[] sums) {
-        for (int vector = 0; vector < count; vector++) {
-            long address = addresses[vector];
-            int firstSum = 2 * SCORE_LANE_COUNT * vector;
-            for (int lane = 0; lane < SCORE_LANE_COUNT; lane += DOUBLES.length()) {
-                DoubleVector products = DoubleVector.fromArray(DOUBLES, ZEROS, 0);
-                DoubleVector squares = DoubleVector.fromArray(DOUBLES, ZEROS, 0);
-                for (int i = lane; i < length; i += SCORE_LANE_COUNT) {
-                    Vector<Double> stored = FloatVector.fromMemorySegment(
-                                    HALF_FLOATS, ADDRESS_SPACE, address + (long) i * Float.BYTES, LITTLE_ENDIAN)
-                            .convertShape(F2D, DOUBLES, 0);
-                    products = DoubleVector.fromArray(DOUBLES, query, i)
-                            .mul(stored)
-                            .add(products);
-                    squares = ((DoubleVector) stored).mul(stored).add(squares);
-                }
-                DOUBLE_ZERO.add(products).intoArray(sums, firstSum + lane);
-                DOUBLE_ZERO.add(squares).intoArray(sums, firstSum + SCORE_LANE_COUNT + lane);
+    static void computeExactSums(double[] query, long address, int length, double[] sums, int firstSum) {
+        for (int lane = 0; lane < SCORE_LANE_COUNT; lane += DOUBLES.length()) {
+            DoubleVector products = DoubleVector.fromArray(DOUBLES, ZEROS, 0);
+            DoubleVector squares = DoubleVector.fromArray(DOUBLES, ZEROS, 0);
+            for (int i = lane; i < length; i += SCORE_LANE_COUNT) {
+                Vector<Double> stored = FloatVector.fromMemorySegment(
+                                HALF_FLOATS, ADDRESS_SPACE, address + (long) i * Float.BYTES, LITTLE_ENDIAN)
+                        .convertShape(F2D, DOUBLES, 0);
+                products = DoubleVector.fromArray(DOUBLES, query, i).mul(stored).add(products);
+                squares = ((DoubleVector) stored).mul(stored).add(squares);
             }
-        }
-    }
-
-    /** Fills one SIMD vector from {@code address} on with each of {@code values}. */
-    static void computeBroadcasts(int[] values, long address) {
-        for (int i = 0; i < values.length; i++) {
-            INT_ZERO.broadcast(values[i]).intoMemorySegment(ADDRESS_SPACE, address + i * VECTOR_BYTES, LITTLE_ENDIAN);
+            DOUBLE_ZERO.add(products).intoArray(sums, firstSum + lane);
+            DOUBLE_ZERO.add(squares).intoArray(sums, firstSum + SCORE_LANE_COUNT + lane);
         }
     }
 }
