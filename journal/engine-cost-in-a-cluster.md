@@ -46,8 +46,11 @@ search 11.52 to 10.49, write 3.89 to 3.89. That is **0.45 µs a request, or 2% o
 
 The second checksum first grew every record by 4 bytes, and `OverheadTest` failed for the smallest memories. Now only records with a vector grow. At 1,024 dimensions a list no longer reads 4 KB of each result, and takes **4.7 µs instead of 10.8**; a get takes 1.3 instead of 1.7, and searches and writes are unchanged.
 
+The replica reads the digest after each batch, for 0.1 µs a request at 200,000/s. The settings and the slot table, about a third of that, are now hashed when they change (50b77bd9); that was not timed.
+
 **Two of those kernels delayed the compiler.** C2 takes methods by their rate of calls. The batched score and the broadcast ran once for each search, so in a fresh JVM without the warm-up they were compiled 2.5 s after the others, and searches
 took 55 µs meanwhile. One of three warm-ups ended without the broadcast. The score's kernel takes one vector again, and the broadcast (007493c9) is removed. `computeBounds` can be as late, but all six warm-ups without those two kernels waited for it.
+That fix cost nothing (11.05 against 10.99 µs). In the same run, 4667dd7f took 11.53 µs and a list 4.89 against 4.33, so later changes to the search had used half of its gain; which ones was not isolated.
 
 **The busiest namespace's lock.** A scratch program gave one engine its node's share of 900,000 requests/s, on four reading and two applying threads. Waiting for shard locks was 16% of applying and 8% of the recalls: each
 write waits for a whole recall, and readers enter between two writes.
