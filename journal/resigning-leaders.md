@@ -13,13 +13,14 @@ All runs are single, on a busy machine with 32 AMD EPYC vCPUs: 1da26b19 on 3 of 
 | Fault of the leader | 1da26b19: seconds outside; failed | Now | Leader moved after |
 |---|---|---|---|
 | None, first and last | 5 and 0; 0 | 0 and 0; 0 | |
-| Stopped half of the time | 12; 0 | 7, of which 2 before the move; 0 | 1.1 s |
+| Stopped half of the time | 12; 0 | 7, and 2 in a repetition; 0 | 1.1 and 1.2 s |
+| Four busy loops on its CPU | Not run | 3; 0 | 1.2 s |
 | 1% loss | 7; 0 | 1; 0 | 0.8 s |
 | 5% loss | 12; 0 | 1; 0 | 0.3 s |
 | Unreachable from clients | 12; 920 | 1; 0 | See below |
 
-The five further seconds of the second case had 7 to 10% of steal time, as did a second before the fault, which was outside too. So that case meets its
-target of 2 s only if those are discounted; it needs a repetition on a quiet machine.
+In the first run of the stopped leader, the five seconds after the move had 6 to 10% of steal time. The repetition and the busy loops ran on 20 shared vCPUs without steal time.
+The target is 2 s, so the busy loops miss it by one.
 
 ## Where the evidence comes from
 
@@ -93,7 +94,8 @@ A holdoff on each node allows as many quick transfers as there are nodes. So eve
 replaced. It halves only while a leader stays unimpaired, so a transfer that helps costs the next fault nothing.
 
 With 2% loss on all packets, the second transfer came 2.1 s after the first, not 5 s. The followers poll each 100 ms, and the bit had arrived
-together with the transfer. They now read the former leader's bit when the leader changes; it lasts for 10 s.
+together with the transfer. They now read the former leader's bit when the leader changes; it lasts for 10 s. A repetition still had two transfers
+in 10 s, which the holdoff allows; we did not record their distance.
 
 At 400,000 requests/s on 20 shared vCPUs, close to saturation, no leader resigned in two runs of 25 s, although two nodes were briefly impaired.
 
