@@ -57,7 +57,8 @@ membership since the copy: two copies from the time of three nodes, and a third 
 pass their barrier during a partition.
 
 After the correction above (dbd5414f), the runs 10,001 to 24,000 passed, with 95,859 committed changes. One lost write in 10,000 runs shows how rarely they reach an old disk at a change of the count, so that is weak evidence
-for those rules. The strength of the random runs against the mutations was not measured.
+for those rules. So two thirds of the runs now often reboot the leader with a recent copy of its disk just after a change commits, and may spoil a second disk. 7,000 runs of that kind violated no invariant; one missed the liveness check, because such a fault came after the faults had ended, which is fixed.
+The strength of the random runs against the mutations was not measured.
 
 On real processes, a script used the two endpoints under `./relaymem bench --address ... --workload steady`, with 3,000 namespaces and the Java client. **One run each**, on AMD EPYC vCPUs of a busy machine. The new node's time includes its start.
 

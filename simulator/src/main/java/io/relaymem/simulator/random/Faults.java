@@ -124,6 +124,22 @@ final class Faults implements ClusterObserver {
         getImages(node).add(node.getDisk().copyImage());
     }
 
+    /** Reboots {@code node} with the last copy of its disk, and may wipe or restore that of another, within the bound. */
+    void loseRecentPromises(SimulatedNode node) {
+        if (!getImages(node).isEmpty() && bound.permitsAlteration(node)) {
+            node.getDisk().restoreImage(getImages(node).getLast());
+            node.restartProcess(CrashKind.REBOOT);
+        }
+        if (random.nextBoolean()) {
+            SimulatedNode other = schedule.drawNode();
+            if (random.nextBoolean()) {
+                wipeDisk(other);
+            } else {
+                restoreOldDisk(other);
+            }
+        }
+    }
+
     /** Cuts off a minority that includes {@code node}. */
     void partitionNetwork(SimulatedNode node) {
         int[] minority =

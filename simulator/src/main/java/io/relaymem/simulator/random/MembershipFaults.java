@@ -3,6 +3,7 @@ package io.relaymem.simulator.random;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.EntryType;
+import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.MembershipChange;
 import io.relaymem.consensus.request.MembershipRequest;
 import io.relaymem.consensus.request.MembershipRequest.Kind;
@@ -21,19 +22,33 @@ final class MembershipFaults implements ClusterObserver {
     private final SeededRandom random;
 
     private final int minVoterCount;
+    private final Schedule schedule;
+    private final Faults faults;
+    private int diskFaultRate;
     private int addressCount;
 
-    MembershipFaults(Script script, int minVoterCount) {
+    MembershipFaults(Script script, Schedule schedule, Faults faults, int minVoterCount) {
         this.script = script;
         this.cluster = script.getCluster();
         this.random = cluster.getRandom();
 
         this.minVoterCount = minVoterCount;
+        this.schedule = schedule;
+        this.faults = faults;
+        this.diskFaultRate = random.drawChoice(0, 200, 500);
     }
 
     @Override
     public void onCommitted(AppliedEntry entry) {
         if (entry.type() == EntryType.MEMBERSHIP) {
+            // A change that only a bare majority holds is the one that an old disk could hide.
+            if (random.drawEvent(diskFaultRate)) {
+                SimulatedNode leader = schedule.drawLeader(Layer.RAFT);
+                schedule.runLater(
+                        random.drawDuration(cluster.getSettings().walLatencyNanos()),
+                        () -> faults.loseRecentPromises(leader));
+            }
+
             for (int nodeId : cluster.getMembership().listLearners()) {
                 cluster.getEvents()
                         .scheduleEvent(
@@ -48,6 +63,9 @@ final class MembershipFaults implements ClusterObserver {
     void changeMembership(SimulatedNode node) {
         if (!node.isRunning()) {
             return;
+        }
+        if (random.drawEvent(diskFaultRate)) {
+            faults.saveDiskImage(node);
         }
         Membership latest = node.getState().getMembership();
         int nodeId = 1 + random.nextInt(Math.min(latest.highestId() + 1, ReplicaConfig.MAX_NODE_COUNT));
@@ -78,6 +96,11 @@ final class MembershipFaults implements ClusterObserver {
                 replica.proposeMembership(change);
             }
         });
+    }
+
+    /** Changes can still commit afterwards. */
+    void stopDiskFaults() {
+        diskFaultRate = 0;
     }
 
     /** Runs until no command is pending and every learner is promoted. */

@@ -79,7 +79,7 @@ public final class RandomActivity {
 
     /** Replaces the migration commands by {@link MembershipFaults}, which keep at least {@code minVoterCount} voters. */
     void enableMembershipFaults(int minVoterCount) {
-        membershipFaults = new MembershipFaults(script, minVoterCount);
+        membershipFaults = new MembershipFaults(script, schedule, faults, minVoterCount);
         cluster.addObserver(membershipFaults);
         workload.setOperator(membershipFaults::changeMembership);
         diskFaultBound.setMinVoterCount(minVoterCount);
@@ -149,6 +149,9 @@ public final class RandomActivity {
         }
         if (upgradeFaults != null) {
             upgradeFaults.upgradeSeparatedNodes();
+        }
+        if (membershipFaults != null) {
+            membershipFaults.stopDiskFaults();
         }
         schedule.cancelActions();
         LivenessCheck check = new LivenessCheck(script).endFaults();
