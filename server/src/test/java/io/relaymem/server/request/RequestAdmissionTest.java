@@ -7,16 +7,22 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.parse.RequestKind;
+import io.relaymem.engine.EngineOptions;
+import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.reply.PacedOutput;
 import io.relaymem.server.reply.ReplyFormat;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** Admission counts the heap of a parsed request. */
 class RequestAdmissionTest {
     private static final byte[] NAME = {'a'};
+
+    @AutoClose
+    private final MemoryEngine engine = new MemoryEngine(EngineOptions.of(200, 1 << 20));
 
     @Test
     void countsAnArrayForEachTag() {
@@ -32,9 +38,10 @@ class RequestAdmissionTest {
         assertExhaustsBudget(List.of(), vector);
     }
 
-    private static void assertExhaustsBudget(List<byte[]> tags, float[] vector) {
+    private void assertExhaustsBudget(List<byte[]> tags, float[] vector) {
         RequestScheduler scheduler = new RequestScheduler(
-                Reflection.newProxy(ReplicaPort.class, (_, _, _) -> true),
+                Reflection.newProxy(
+                        ReplicaPort.class, (_, method, _) -> method.getName().equals("getEngine") ? engine : true),
                 new ClientBudget(2, 600_000),
                 new RequestPorts(() -> 0, Runnable::run, Runnable::run, Runnable::run, new WorkerQueue(1, 1)));
         ClientSession session = new ClientSession(
