@@ -12,6 +12,7 @@ import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.consensus.view.Phase;
+import io.relaymem.server.config.LoopSizing;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,6 +33,9 @@ public final class SlotMoveBenchmark {
     private static final int MEMORY_COUNT = Integer.getInteger("memories", 100);
     private static final int MEMORY_BYTES = 520;
     private static final int STAYING_COUNT = 1_000;
+
+    /** The CPUs for which each node chooses its threads. By default, the nodes divide the machine's. */
+    private static final Integer CPU_SHARE = Integer.getInteger("cpuShare");
 
     private final RelaymemClient client;
     private final List<String> namespaces;
@@ -56,6 +60,8 @@ public final class SlotMoveBenchmark {
         ClusterOptions.Builder options = ClusterOptions.builder()
                 .nodeCount(Integer.getInteger("nodes", 3))
                 .phase(Phase.RAFT)
+                .jvmOptions(
+                        CPU_SHARE == null ? List.of() : List.of("-D" + LoopSizing.CPU_SHARE_PROPERTY + "=" + CPU_SHARE))
                 .maxMemoryBytes(2 * byteCount + (200 << 20));
         LocalFleet fleet = LocalFleet.start(Files.createTempDirectory("slot-moves"), 2, options, _ -> {});
         try (RelaymemClient client = RelaymemClient.connect(

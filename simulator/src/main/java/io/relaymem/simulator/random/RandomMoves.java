@@ -201,8 +201,7 @@ public final class RandomMoves {
 
     private void requireOneMoreMove() {
         byte[] namespace = Requests.toBytes(history.listNamespaces().getFirst());
-        FleetMember source = fleet.findOwner(namespace);
-        FleetMember target = drawOtherMember(source);
+        FleetMember target = drawOtherMember(fleet.findOwner(namespace));
         if (target.getCluster().getSettings().engine().maxMemoryBytes() < 1 << 20) {
             return;
         }
@@ -210,7 +209,13 @@ public final class RandomMoves {
         slots.set(HashSlots.computeSlot(namespace));
         retryUntil(
                 "one more move succeeds",
-                () -> source.submitCommand(fleet.createStart(source, target, slots, 0), _ -> {}),
+                () -> {
+                    // A start from the time of the faults may still commit, and change the owner.
+                    FleetMember source = fleet.findOwner(namespace);
+                    if (!source.equals(target)) {
+                        source.submitCommand(fleet.createStart(source, target, slots, 0), _ -> {});
+                    }
+                },
                 () -> fleet.isSettled() && fleet.findOwner(namespace).equals(target));
     }
 

@@ -1,0 +1,95 @@
+# Moving slots between clusters
+
+A fleet could never change: a copy with `export` and `import` under load missed 5,039 memories and brought back 5,120 forgotten ones.
+[The manual](../docs/slot-moves.md) has the protocol that was built. This entry has the choices, what the tests found, and the measurements.
+
+## The plan, and what was built instead
+
+The plan was the handoff a second time: copy the slots at one index, replay the source's committed entries through the target's log, seal, compare a digest, fence.
+The seal and the fence stayed. Most of the rest changed while reading the engine, before any code; none of the rejected options was built or timed.
+
+| Plan | Built | Why |
+|---|---|---|
+| Replay the source's entries | Send the records that changed, in rounds | A replay needs the source's timestamps, evictions, `max-memory` and quota decisions at the target, and a reader of the source's log. Records need none of that. A hot record is sent once in a round. |
+| Copy at one pinned index | Copy live, behind a cursor | A write appends to its namespace's version index, so one key for each changed namespace describes all that is missing. Nothing is pinned for minutes. |
+| Freeze expiry in sealed and importing slots | Both clusters keep expiring | A record that the target expires too early is sent again if the source rewrites it. The fence waits until the target's time has reached the source's, and expires what is due, so nothing returns. |
+| Convert expiry times at the fence | Convert at import, by the difference of the wall offsets | Converting at the fence rewrites every expiring record inside the pause. A move begins only if the wall clocks agree within 250 ms, which bounds an early expiry, and keeps `expires_at_ms` unchanged. |
+| Jump the index at the fence | Jump before the first chunk, 2^24 ahead | A snapshot omits versions above its index, so the jump must precede the records. A jump also interrupts the reports, which should not happen inside the pause. A larger lead would put a restored cluster ahead of the clock by which restores choose indexes: 2^24 is 8 s of it, and 2^32 would be 36 minutes. |
+| New entry types in the consensus core | Writes whose first byte is 0x80 | The core needed one rule: a write with the key of all namespaces counts for every barrier and report. |
+| Commands wait for an idle engine | The slot table changes at submission | Its rules read only the table and the entry. A write learns at submission whether its slot is owned, so no partition waits for another. Being ahead is safe for a seal. For a fence, each slot records the index from which it may be served. |
+| One digest at the fence | A digest for each partition, whenever its stream catches up | Each slot keeps a running sum, so the check is free of scans. It omits expiring memories, on which two clusters never agree. |
+| After the seal, only the target can abort | Only after a fence was *sent* | Each process records an attempt with a new id before it copies, so it alone can send that fence. If it has not, it resumes by itself. A target that fails then blocks the slots only within one round trip. |
+| Nodes use the fleet's tokens | A key derived from the source's secret | Nodes hold only hashes of tokens. The operator's request registers the key's hash at the target. It is checked without tokens too, so an abort cannot be answered by another cluster at a reused address. |
+| A restored cluster asks all others before it serves | Not built | It would make every restore depend on all clusters. The restore command compares the backup's slots with the fleet file instead. |
+
+The price of the live copy is that its state is in one process. A new leader of the source copies everything again.
+
+**Deletion names the namespaces.** "Delete the next 256" differs between nodes, because their hash seeds and their freed garbage differ.
+
+**Snapshots needed two rules.** An imported record keeps its old version, so a delta did not see it as new, and an open snapshot saw it as old. Each partition now keeps the first
+imported key of each namespace until a snapshot commits, and a pin ends before later imports. Writing a base instead would have made a large import quadratic.
+
+**Cycles.** If two clusters move slots to each other, each jumps above the other for every chunk. That is safe, and the simulator does it, but the endpoints refuse it.
+
+## What the tests found
+
+The engine test and the 18 first scenarios passed at once. Random seeds did not:
+
+| Seeds | Finding |
+|---|---|
+| 28 of the first 40 | A fault of the checker: with apply threads, it read the slot table before the engine had the entry. |
+| 4 of the next 300 | Two more of the checker: the simulator lacks the server's check of the configured slots, and a delayed `Start` began a move during the final count. |
+| 1 of 1,500 | **A snapshot that could not be loaded.** The summary omitted a partition's evicted ids if it had never had a result. That was impossible before a move could bring evicted ids alone. |
+| 2 of 1,500 | **A move that never ended.** The target proposed one jump for each epoch, and the replica had dropped it. A refused command now lets it propose again. |
+| 2 of 1,500 | A `Begin` that committed after its move had ended leaves an empty import. That is intended; the final check now aborts it. |
+
+After those fixes, seeds 1 to 4,000 violated no invariant, with 18,829 fences and 4,860 retries that an earlier owner had answered. In one, the final check named an owner that a delayed `Start` then changed.
+On real nodes with TLS and tokens, a move also survived an abort and `kill -9` of the target's and then the source's leader. That was one manual run without load.
+
+Two of the first 31 mutations survived. The source's leader freed an expired memory at once and so sent its deletion, which hid the fence's wait for the time; the scenario now uses a leader that does not free.
+And in 12 seeds no partition lagged when the last round read it; that rule now has a test on the engine alone.
+
+## Measurements
+
+`SlotMoveBenchmark`: two clusters of three nodes and the Java client on 12 of 32 AMD EPYC vCPUs of a busy machine, so each node has two CPUs, and applies on its replica's thread. All six share one disk, which writes
+1.2 GB/s with `dd oflag=direct`. Unless noted, the load is 10,000 requests/s, a fifth of them writes, half of them for the moving slots. Each figure is one move. No request failed and no recall was stale in any run.
+
+| Build | Size, limit | MB/s | Write gap, ms | p99 of other slots, ms (without a move) |
+|---|---|---|---|---|
+| First, with a profiler | 400 MB; 200 MB/s, then none | 68, 93, 146, 144 | 77, 62, 27, 27 | 19, 48, 34, 28 (4 to 6) |
+| With the warm-up | 20 MB; 64 MB/s | | 52, 48, 20, 23 | 36, 25, 10, 6 (2 to 4) |
+| The same on tmpfs, 2,000 requests/s | 400 MB; none | 96, 122, 137, 138 | 39, 27, 32, 36; 13 to 26 without a move | 55, 33, 35, 29 (1 to 3) |
+| Chunks of 240 KiB | 400 MB; none | 85, 98, 136, 134 | 44, 45, 16, 30 | 56, 42, 48, 36 (3 to 6) |
+| The same | 2 GB; 67 MB/s, then none | 63, 111 | 37, 37 | 11, 50 (7 to 14) |
+| The same, 1,000 requests/s | 400 MB; none | 91, 114, 128, 126 | 50, 36, 31, 34; 13 to 31 without a move | 57, 46, 53, 42 (2 to 7) |
+| The same, with the threads of 6 CPUs (`-DcpuShare=6`) | 400 MB; none | 77, 127, 160, 190 | 67, 26, 34, 32 | 80, 27, 28, 21 (3 to 6) |
+
+The first two moves of a run are each cluster's first as a source and as a target.
+
+| From the source's log, ms | Seal | Last round | Fence |
+|---|---|---|---|
+| First build, first two moves | 7, 11 | 6, 9 | 31, 27 |
+| With the warm-up, first two moves | 9, 6 | 7, 11 | 11, 10 |
+| Later moves, both builds | 3 to 4 | 0 to 6 | 3 to 8 |
+
+The rest of the gap is the commit of `Release`, the lookup of the target's leader, and the client's new slot map.
+
+- **Cold code was half of the first gap.** The fence's classes and lambdas were linked inside the pause. Each node now runs a move on a scratch engine when it first sees one, and the source builds a fence before it seals. That took the fence from about 30 to 10 ms.
+- **Wrong guess: the disk.** On tmpfs the copy is no faster.
+- **Wrong guess: oversized log buffers.** A chunk of 256 KiB plus its header does not fit one pooled buffer of the log. Chunks of 240 KiB, which do, were no faster in one run. They stay, because the figures are theirs.
+- **Wrong guess: the stages wait for each other.** The profile showed only 1.2 ms of import and 0.3 ms of export for each MB, out of 7 ms, so the 16 streams seemed to pass through the stages in step. But `/proc/PID/task/*/schedstat` showed
+  the replica thread of the target's leader running 90 to 100% of the time, and the followers' 50 to 95%. The profiler's 2 ms timer must have lost samples.
+- **The pause does not grow with the size:** 20 to 52 ms for 20 MB, and 37 ms for 2 GB.
+
+## What stands in the way
+
+With two CPUs, one thread of the target's leader does everything: it reads the HTTP body, copies it, checksums it twice, appends it, sends it to each follower, and imports it. In the profile, the import and the sends are its largest parts.
+With apply threads no thread exceeded 70%, but the 12 CPUs were shared with the compilers and the nodes' warm-ups, threads waited for a CPU up to a third of the time, and the rate was still rising at 190 MB/s. In order:
+
+1. Measure on nodes with their own CPUs. Only that shows the next limit.
+2. Pass the body to the log without the copies, and prefetch and quantize the imported records in batches.
+3. Let a stream send its next chunk before the answer. All 16 now have one in flight, so at most 4 MB are.
+4. Redirect once the target has answered the fence, instead of after `Release` has committed, and compile the import before a node's first move.
+5. Continue an attempt across a planned transfer of leadership, and end a move after several attempts whose seals timed out. It now retries until an operator aborts it.
+
+The aim of 0.6 GB/s was missed, as was half the disk's rate for three nodes, 200 MB/s. Valkey was not timed beside it, and no move was measured at 35,000 requests/s or on five nodes.
