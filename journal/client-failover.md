@@ -39,6 +39,18 @@ The backlog now uses no lambda, the generator runs with `-XX:-UseTypeSpeculation
 With one vCPU for each node, the whole run then had a recall p99 of 6.8 ms and a write p99 of 9.9 ms, and 99.6% of the results came from the client's zone. The restart raised no second's recall p99 above 12 ms.
 Seconds without an event had 3.4 to 8.7 ms there, so that machine cannot show whether the limit of 5 ms holds.
 
+On 32 vCPUs, in single runs of 30 s at 5810f2ae with a change to the nodes' pacing:
+
+| Run | Result |
+|---|---|
+| `main-job`, 800,000/s; the second of the kill | Recall p99 13 to 99 ms, against 100 to 130 before. Write p99 190 to 310 ms, against 110 to 150. |
+| `fleet-share`, 3,500/s | Java clients: recall p99 5.57 ms, and 56 ms in the second of the kill. Plain clients: 4.67 ms, within the limits. |
+| `fleet-share`, 35,000/s | 26 to 29 ms with both kinds of client, in random seconds of 10 to 70 ms |
+
+**At 35,000/s the delay line is the first suspect.** With plain clients on 12 vCPUs, the p99 of the one-byte echo, which involves no node, rose from 2.4 ms at 24,000/s to 7.6 ms at 35,000/s; the recall p99 rose from 5.6 to 11.6 ms.
+A packet costs a forwarder about 11 µs, and one of the four forwarders loses 27% of its CPU to the disk's interrupts. The echo's thread shares the generator's CPUs, so this is not a proof.
+The generator's collections are not the cause there: 6 ms every 8 s at 20,000/s.
+
 ## What stands in the way
 
 - Recalls that the nodes hold during an election are released together. Holding them in the client instead, and sending the newest first, was not tried.
