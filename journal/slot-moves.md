@@ -46,6 +46,9 @@ The engine test and the 18 first scenarios passed at once. Random seeds did not:
 After those fixes, seeds 1 to 4,000 violated no invariant, with 18,829 fences and 4,860 retries that an earlier owner had answered. In one, the final check named an owner that a delayed `Start` then changed.
 On real nodes with TLS and tokens, a move also survived an abort and `kill -9` of the target's and then the source's leader. That was one manual run without load.
 
+A review killed a target at the seal and restored it from a backup. It no longer knew the key, so no abort reached it, and the slots stayed sealed. An operator's abort now registers the key again.
+That was checked by repeating the review's steps on real nodes; no test covers it yet.
+
 Two of the first 31 mutations survived. The source's leader freed an expired memory at once and so sent its deletion, which hid the fence's wait for the time; the scenario now uses a leader that does not free.
 And in 12 seeds no partition lagged when the last round read it; that rule now has a test on the engine alone.
 

@@ -232,6 +232,10 @@ public final class MoveAdmin {
                 var _ = calls.commitCommand(new MoveCommand.Abort(incoming.move()));
             }
         }
+        OutgoingMove outgoing = table.outgoing();
+        if (request.from() == null && outgoing != null && outgoing.seal() != null) {
+            renewAdmission(outgoing.move());
+        }
         // A new leader may record another attempt between the two steps.
         while (request.from() == null
                 && table.outgoing() != null
@@ -241,6 +245,16 @@ public final class MoveAdmin {
             table = calls.readTable();
         }
         return describeTable();
+    }
+
+    /** Only the target can end a seal, and after a restore of either cluster it no longer knows the source's key. */
+    private void renewAdmission(Move move) {
+        MoveRequests.Start request = new MoveRequests.Start(SlotRange.fromBitSet(move.slots()), move.target(), null);
+        try {
+            var _ = requestAdmission(request, move.slots(), /* isRecorded= */ true);
+        } catch (RequestException e) {
+            LOGGER.warn("Cannot renew the key of the move to {}: {}", move.target(), e.getMessage());
+        }
     }
 
     private Reply setOwners(MoveRequests.Owners request) {
