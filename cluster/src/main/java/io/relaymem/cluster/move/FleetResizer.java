@@ -120,6 +120,18 @@ public final class FleetResizer {
                         .filter(other -> !other.name().equals(cluster.name()))
                         .toList()));
         deployment.distributeMap();
+        // A move that started since the check above would lose its slots with the cluster.
+        boolean hasRunningMove = listOtherAdmins(cluster.name()).stream()
+                .anyMatch(other ->
+                        SlotReport.fetchReport(other).describeOutgoingMove().isPresent());
+        if (hasRunningMove || !areAllSlotsOwnedByOthers(cluster.name())) {
+            deployment.updateMap(
+                    map -> map.withAddedCluster(new FleetCluster(cluster.name(), List.of(), cluster.nodes())));
+            deployment.distributeMap();
+            writeState(new State(state.adding, null, state.removedNames));
+            throw new ClusterException(
+                    "another command is moving slots, so %s was not removed".formatted(cluster.name()));
+        }
         deployment.destroyCluster(cluster);
         State finished = new State(
                 state.adding,
