@@ -38,6 +38,12 @@ final class KeywordSearchTest {
             ann@example.com | Mail ann@example.com. | Mail ann@com.example
             allergy | The user's allergies | The user's car
             Maria | Maria’s dog | A dog
+            arachide | Allergique à l'arachide | Allergique au lait
+            l'hôpital | Près d’hôpital | Près d’école
+            O'Brien | Ann O’Brien's dog | Brien O. has a dog
+            Don | Don called | Don't call
+            Jane Doe | Jane Doe | Jane Smith
+            UPS delivery | UPS delivery | DHL delivery
             ZOË strasse | zoe\u0308 lives in the Straße | Zoo
             istanbul | İSTANBUL | Ankara
             ＡＢＣ１２３ | abc-123 | abc-124
@@ -58,6 +64,14 @@ final class KeywordSearchTest {
         driver.applyOperations("n", createRemember("other", otherText, null));
 
         assertThat(searchText("n", query).getIds()).startsWith("matching");
+    }
+
+    @Test
+    void stopWordsAreIgnoredInEveryWrittenForm() {
+        driver.applyOperations("n", createRemember("stop-words", "What does he own? He doesn't. It's what?", null));
+
+        assertThat(searchText("n", "What does HE own? Doesn’t it's tea").memories)
+                .isEmpty();
     }
 
     @Test

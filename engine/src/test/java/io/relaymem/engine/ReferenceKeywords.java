@@ -67,7 +67,7 @@ final class ReferenceKeywords {
         for (String word : text.split("\\s+", -1)) {
             if (!TERMS_BY_WORD.containsKey(word)) {
                 TERMS_BY_WORD.put(word, new ArrayList<>());
-                ANALYZER.analyzeWord(word, TERMS_BY_WORD.get(word)::add);
+                ANALYZER.analyzeWord(word, (term, _) -> TERMS_BY_WORD.get(word).add(term));
             }
             terms.addAll(TERMS_BY_WORD.get(word));
         }

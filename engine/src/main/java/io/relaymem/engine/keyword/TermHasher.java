@@ -6,21 +6,18 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.security.SecureRandom;
-import org.apache.lucene.analysis.WordlistLoader;
-import org.apache.lucene.analysis.snowball.SnowballFilter;
 import org.jspecify.annotations.Nullable;
 
-/** Turns text into the 64-bit hashes of its terms. One thread reuses an instance. */
+/** Turns text into the 63-bit hashes of its terms. One thread reuses an instance. */
 final class TermHasher {
     private static final int CACHED_WORD_COUNT = 1 << 17;
     private static final int WORDS_PER_BATCH = 64;
     private static final ThreadLocal<TermHasher> CURRENT = ThreadLocal.withInitial(() -> new TermHasher(loadTables()));
+
+    /** Marks a term that was written as a stop word. It is clear in the terms that this class returns. */
+    private static final long STOP_WORD_BIT = 1;
 
     /** Loading them takes about 0.3 s, so a node does it only when it is first searched by text. */
     private static volatile @Nullable Tables sharedTables;
@@ -32,19 +29,17 @@ final class TermHasher {
     private final long[] cachedTerms = new long[WORDS_PER_BATCH];
     private final Hasher64 hasher;
     private final long[] cache;
-    private final LongSet stopTerms;
 
     /**
      * @param hasher has a secret seed, so that chosen words do not collide. No result depends on the values of hashes.
      * @param cache the words that have one term, each as the XOR of its hash and the term, and then the term. All threads use it
      *     without a lock: an entry that two have written in part matches no word.
      */
-    private record Tables(Hasher64 hasher, long[] cache, LongSet stopTerms) {}
+    private record Tables(Hasher64 hasher, long[] cache) {}
 
     private TermHasher(Tables tables) {
         hasher = tables.hasher;
         cache = tables.cache;
-        stopTerms = tables.stopTerms;
     }
 
     static TermHasher getForCurrentThread() {
@@ -58,16 +53,26 @@ final class TermHasher {
     /** Returns the distinct terms in order, without English stop words unless there are no others. */
     long[] hashQuery(byte[] query) {
         LongArrayList terms = new LongArrayList();
-        hashText(query, query.length, terms);
+        appendMarkedTerms(query, query.length, terms);
         LongSet distinctTerms = new LongLinkedOpenHashSet(terms);
-        if (!stopTerms.containsAll(distinctTerms)) {
-            distinctTerms.removeIf((long term) -> stopTerms.contains(term));
+        distinctTerms.removeIf((long term) -> (term & STOP_WORD_BIT) != 0);
+        if (distinctTerms.isEmpty()) {
+            terms.forEach((long term) -> distinctTerms.add(term & ~STOP_WORD_BIT));
         }
         return distinctTerms.toLongArray();
     }
 
     /** Appends the terms of the first {@code length} bytes of the UTF-8 {@code text}. */
     void hashText(byte[] text, int length, LongArrayList terms) {
+        int previousCount = terms.size();
+        appendMarkedTerms(text, length, terms);
+        long[] elements = terms.elements();
+        for (int i = previousCount; i < terms.size(); i++) {
+            elements[i] &= ~STOP_WORD_BIT;
+        }
+    }
+
+    private void appendMarkedTerms(byte[] text, int length, LongArrayList terms) {
         for (int start = 0; start < length; ) {
             int wordCount = 0;
             for (int end; start < length && wordCount < WORDS_PER_BATCH; start = end + 1) {
@@ -101,7 +106,10 @@ final class TermHasher {
 
     private void analyzeWord(String word, long wordHash, LongArrayList terms) {
         int previousCount = terms.size();
-        analyzer.analyzeWord(word, term -> terms.add(hasher.hashCharsToLong(term)));
+        analyzer.analyzeWord(word, (term, isStopWord) -> {
+            long hash = hasher.hashCharsToLong(term);
+            terms.add(isStopWord ? hash | STOP_WORD_BIT : hash & ~STOP_WORD_BIT);
+        });
         if (terms.size() == previousCount + 1) {
             cache[findEntry(wordHash)] = wordHash ^ terms.topLong();
             cache[findEntry(wordHash) + 1] = terms.topLong();
@@ -112,24 +120,11 @@ final class TermHasher {
         Tables tables = sharedTables;
         if (tables == null) {
             Hasher64 hasher = Hashing.polymurHash2_0(0, new SecureRandom().nextLong());
-            tables = new Tables(hasher, new long[2 * CACHED_WORD_COUNT], loadStopTerms(hasher));
+            // Thai loads a dictionary, which an event loop must not wait for.
+            new WordAnalyzer().analyzeWord("ภาษาไทย", (_, _) -> {});
+            tables = new Tables(hasher, new long[2 * CACHED_WORD_COUNT]);
             sharedTables = tables;
         }
         return tables;
-    }
-
-    private static LongSet loadStopTerms(Hasher64 hasher) {
-        LongSet terms = new LongOpenHashSet();
-        WordAnalyzer analyzer = new WordAnalyzer();
-        // Thai loads a dictionary, which an event loop must not wait for.
-        analyzer.analyzeWord("ภาษาไทย", _ -> {});
-        try (InputStream words = SnowballFilter.class.getResourceAsStream("english_stop.txt")) {
-            for (Object word : WordlistLoader.getSnowballWordSet(words)) {
-                analyzer.analyzeWord(new String((char[]) word), term -> terms.add(hasher.hashCharsToLong(term)));
-            }
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
-        }
-        return terms;
     }
 }

@@ -1,18 +1,23 @@
 package io.relaymem.engine.keyword;
 
+import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.FilteredNormalizer2;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
-import java.util.function.Consumer;
+import java.util.Set;
+import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.WordlistLoader;
 import org.apache.lucene.analysis.icu.ICUFoldingFilter;
 import org.apache.lucene.analysis.icu.ICUNormalizer2Filter;
 import org.apache.lucene.analysis.icu.segmentation.DefaultICUTokenizerConfig;
 import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
+import org.apache.lucene.analysis.snowball.SnowballFilter;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.jspecify.annotations.Nullable;
 import org.tartarus.snowball.ext.EnglishStemmer;
@@ -24,6 +29,16 @@ import org.tartarus.snowball.ext.EnglishStemmer;
  * All Unicode data is ICU's, so no term depends on the JDK. One thread reuses an instance.
  */
 public final class WordAnalyzer {
+    public interface TermConsumer {
+        /** {@code isStopWord} describes the part before stemming: "does" is one, and "Doe", with the same stem, is not. */
+        void acceptTerm(String term, boolean isStopWord);
+    }
+
+    private static final CharArraySet STOP_WORDS = loadStopWords();
+
+    /** English possessives and contractions. Any other apostrophe separates two parts, as in "l'eau" and "O'Brien". */
+    private static final Set<String> APOSTROPHE_SUFFIXES = Set.of("'s", "'t", "'d", "'m", "'re", "'ve", "'ll");
+
     /** The marks of Thai, Lao and kana distinguish words, so they are not removed like accents. */
     private final Normalizer2 folding = new FilteredNormalizer2(
             ICUFoldingFilter.NORMALIZER, new UnicodeSet("[^\\u0e00-\\u0eff\\u3040-\\u30ff]").freeze());
@@ -43,7 +58,7 @@ public final class WordAnalyzer {
         SEPARATOR
     }
 
-    public void analyzeWord(String word, Consumer<String> terms) {
+    public void analyzeWord(String word, TermConsumer terms) {
         previousPart = null;
         tokenizer.setReader(new StringReader(word));
         try (TokenStream stream = tokens) {
@@ -53,10 +68,18 @@ public final class WordAnalyzer {
                 String folded = folding.normalize(written);
                 splitToken(folded, terms);
                 if (hasAccent(written) && !folded.equals(written)) {
-                    terms.accept(written);
+                    terms.acceptTerm(written, /* isStopWord= */ false);
                 }
             }
             stream.end();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    private static CharArraySet loadStopWords() {
+        try (InputStream words = SnowballFilter.class.getResourceAsStream("english_stop.txt")) {
+            return WordlistLoader.getSnowballWordSet(words);
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
@@ -66,26 +89,26 @@ public final class WordAnalyzer {
         return !Normalizer2.getNFDInstance().isNormalized(text);
     }
 
-    private void splitToken(String text, Consumer<String> terms) {
+    private void splitToken(String text, TermConsumer terms) {
         for (int start = 0, end; start < text.length(); start = end) {
-            CharacterClass partClass = classifyCharacter(text.charAt(start));
+            CharacterClass partClass = classifyCharacter(text, start);
             end = text.offsetByCodePoints(start, 1);
             while (partClass != CharacterClass.SYLLABLE
                     && end < text.length()
-                    && classifyCharacter(text.charAt(end)) == partClass) {
+                    && classifyCharacter(text, end) == partClass) {
                 end++;
             }
             if (partClass != CharacterClass.SEPARATOR) {
                 String part = text.substring(start, end);
-                addPart(partClass == CharacterClass.LETTER ? stemPart(part) : part, terms);
+                addPart(partClass == CharacterClass.LETTER ? stemPart(part) : part, STOP_WORDS.contains(part), terms);
             }
         }
     }
 
-    private void addPart(String part, Consumer<String> terms) {
-        terms.accept(part);
+    private void addPart(String part, boolean isStopWord, TermConsumer terms) {
+        terms.acceptTerm(part, isStopWord);
         if (previousPart != null) {
-            terms.accept(previousPart + ' ' + part);
+            terms.acceptTerm(previousPart + ' ' + part, /* isStopWord= */ false);
         }
         previousPart = part;
     }
@@ -96,7 +119,8 @@ public final class WordAnalyzer {
         return stemmer.getCurrent();
     }
 
-    private static CharacterClass classifyCharacter(char character) {
+    private static CharacterClass classifyCharacter(String text, int index) {
+        char character = text.charAt(index);
         if (character >= 0x80) {
             // Kana and Hangul. The tokenizer has separated Han characters already.
             boolean isSyllable =
@@ -107,8 +131,16 @@ public final class WordAnalyzer {
             return CharacterClass.DIGIT;
         }
         // The stemmer removes a possessive.
-        return (character >= 'a' && character <= 'z') || character == '\''
+        return (character >= 'a' && character <= 'z') || (character == '\'' && isApostropheSuffix(text, index))
                 ? CharacterClass.LETTER
                 : CharacterClass.SEPARATOR;
+    }
+
+    private static boolean isApostropheSuffix(String text, int apostropheIndex) {
+        int end = apostropheIndex + 1;
+        while (end < text.length() && UCharacter.isLetter(text.charAt(end))) {
+            end++;
+        }
+        return APOSTROPHE_SUFFIXES.contains(text.substring(apostropheIndex, end));
     }
 }
