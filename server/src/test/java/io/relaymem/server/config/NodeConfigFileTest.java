@@ -47,6 +47,8 @@ class NodeConfigFileTest {
             "node_id": 1   | "node_id": 2       | node_id must be from 1 to 1, got 2
             "resp_port": 1 | "resp_port": 70000 | resp_port must be from 1 to 65535, got 70000
             500            | "soon"             | settings.lease_ms: expected an integer, got soon
+            "127.0.0.1"    | 127.10             | nodes[0].host: expected a string
+            "127.0.0.1"    | true               | nodes[0].host: expected a string
             500            | 500,               | line 6
             """)
     void namesTheBadKey(String original, String replacement, String expectedMessage) {
