@@ -5,7 +5,6 @@ import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.WriteCodec;
 import io.relaymem.engine.vector.VectorType;
-import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.request.Refusals;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -34,10 +33,10 @@ final class BackgroundParse {
         this.receivedNanos = receivedNanos;
     }
 
-    void runParser() {
+    void runParser(long nowNanos) {
         Supplier<Request> currentParser = parser;
         parser = null;
-        if (currentParser == null || MonotonicClock.getNanos() - receivedNanos > MAX_QUEUE_NANOS) {
+        if (currentParser == null || nowNanos - receivedNanos > MAX_QUEUE_NANOS) {
             return;
         }
         try {

@@ -181,13 +181,14 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter
                 parser, wireBytes, processor.scheduler.getNowNanos(), processor.scheduler.getVectorType());
         backgroundParse = parse;
         setInputPaused(true);
-        CompletableFuture.runAsync(parse::runParser, processor.parseExecutor).whenComplete((_, failure) -> {
-            if (failure == null) {
-                processor.getLoop().execute(() -> submitParsedRequest(format, submitter));
-            } else {
-                channel.pipeline().fireExceptionCaught(failure);
-            }
-        });
+        CompletableFuture.runAsync(() -> parse.runParser(processor.nanoClock.getAsLong()), processor.parseExecutor)
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        processor.getLoop().execute(() -> submitParsedRequest(format, submitter));
+                    } else {
+                        channel.pipeline().fireExceptionCaught(failure);
+                    }
+                });
     }
 
     /** Restarts the timeout of the incomplete request. */

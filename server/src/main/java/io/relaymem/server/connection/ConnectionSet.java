@@ -1,6 +1,5 @@
 package io.relaymem.server.connection;
 
-import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.heap.EarlyCollections;
 import io.relaymem.server.request.ClientBudget;
 import java.util.ArrayDeque;
@@ -67,8 +66,7 @@ final class ConnectionSet {
         connections.forEach(ClientConnection::closeAfterReplies);
     }
 
-    void checkTimeouts() {
-        long nowNanos = MonotonicClock.getNanos();
+    void checkTimeouts(long nowNanos) {
         List.copyOf(connections).forEach(connection -> connection.checkTimeouts(nowNanos));
     }
 }

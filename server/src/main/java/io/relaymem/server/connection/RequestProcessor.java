@@ -34,6 +34,7 @@ public final class RequestProcessor {
     final RequestScheduler scheduler;
     final ClientBudget budget;
     final ConnectionSet connections;
+    final LongSupplier nanoClock;
 
     /** Runs one {@link BackgroundParse} at a time, because a parser needs several times its input's memory. */
     final Executor parseExecutor = MoreExecutors.newSequentialExecutor(ForkJoinPool.commonPool());
@@ -52,17 +53,20 @@ public final class RequestProcessor {
         this(loop, replica, budget, workers, MonotonicClock::getNanos);
     }
 
-    RequestProcessor(
+    /** {@code nanoClock} decides every timeout of a request or connection. Any thread may read it. */
+    public RequestProcessor(
             IoLoop loop, RequestGateway replica, ClientBudget budget, RecallWorkers workers, LongSupplier nanoClock) {
         this.loop = loop;
         this.budget = budget;
+        this.nanoClock = nanoClock;
         probeReports = replica.getProbeReports();
         RequestPorts ports = new RequestPorts(
                 nanoClock, createExecutor(loop), createExecutor(replica.getLoop()), workers.pool, workers.queue);
         scheduler = new RequestScheduler(replica, budget, ports);
         connections = new ConnectionSet(budget);
         clientProbes = new ClientProbes(connections, scheduler.getNowNanos());
-        loop.scheduleRepeatedly(connections::checkTimeouts, StallDetector.CHECK_INTERVAL_MS);
+        loop.scheduleRepeatedly(
+                () -> connections.checkTimeouts(nanoClock.getAsLong()), StallDetector.CHECK_INTERVAL_MS);
     }
 
     public IoLoop getLoop() {

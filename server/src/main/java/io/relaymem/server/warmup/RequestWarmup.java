@@ -1,6 +1,7 @@
 package io.relaymem.server.warmup;
 
 import com.google.common.base.Stopwatch;
+import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.http.OperatorEndpoints;
@@ -45,8 +46,12 @@ public final class RequestWarmup {
 
     /** Returns the counters of the warm-up's requests, which the node's metrics do not include. */
     public RequestCounters runRequests() {
+        // A refused request does not reach the code that it should compile, and a busy machine needs the warm-up most.
         try (WarmupServer server = new WarmupServer(
-                statusSource, new WarmupEngine(config.settings().dimension()), onFatalError)) {
+                statusSource,
+                new WarmupEngine(config.settings().dimension()),
+                new StepLimitedClock(MonotonicClock::getNanos),
+                onFatalError)) {
             try {
                 sendPipelines(server.bindRespListener(), server.bindHttpListener(operatorEndpoints));
             } catch (IOException | ConfigException e) {

@@ -1,5 +1,6 @@
 package io.relaymem.server.warmup;
 
+import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.connection.RecallWorkers;
 import io.relaymem.server.connection.RequestProcessor;
@@ -12,6 +13,7 @@ import io.relaymem.server.resp.RespConnection;
 import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.status.StatusSource;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The real connection code on a temporary loop, in front of a {@link WarmupBackend}, which it closes. */
 final class WarmupServer implements AutoCloseable {
@@ -22,13 +24,25 @@ final class WarmupServer implements AutoCloseable {
     private final RequestProcessor processor;
 
     WarmupServer(StatusSource statusSource, WarmupBackend backend, Consumer<Throwable> onFatalError) {
+        this(statusSource, backend, MonotonicClock::getNanos, onFatalError);
+    }
+
+    WarmupServer(
+            StatusSource statusSource,
+            WarmupBackend backend,
+            LongSupplier nanoClock,
+            Consumer<Throwable> onFatalError) {
         this.statusSource = statusSource;
         this.backend = backend;
         NodeConfig config = statusSource.getConfig();
         loop = new IoLoop("warm-up-io", onFatalError);
         workers = new RecallWorkers(onFatalError);
         processor = new RequestProcessor(
-                loop, new WarmupGateway(config, loop, backend), new ClientBudget(config.settings()), workers);
+                loop,
+                new WarmupGateway(config, loop, backend),
+                new ClientBudget(config.settings()),
+                workers,
+                nanoClock);
         loop.start(() -> {
             processor.flushSubmissions();
             long waitNanos = backend.poll();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,6 +50,16 @@ final class RequestWarmupTest {
                     .allMatch(kind -> counters.getSuccessCount(kind) > 0);
             assertThat(cluster.getStatus(1).required("commit_index").asLong()).isLessThan(10);
         }
+    }
+
+    @Test
+    void clockOmitsMostOfAPause() {
+        long pauseNanos = Duration.ofSeconds(2).toNanos();
+        StepLimitedClock clock = new StepLimitedClock(
+                LongStream.of(5, 105, pauseNanos, pauseNanos + 7).iterator()::nextLong);
+
+        assertThat(LongStream.generate(clock).limit(3))
+                .containsExactly(105L, 105 + StepLimitedClock.MAX_STEP_NANOS, 112 + StepLimitedClock.MAX_STEP_NANOS);
     }
 
     /** An unknown command has the same error code, but would not reach the batch parser. */
