@@ -146,10 +146,13 @@ test("the other endpoints answer as described", async () => {
       for (const [name, { type }] of Object.entries(
         post.requestBody?.content["application/json"].schema.properties ?? {},
       )) {
-        const { error } = await sendRequest(path, { [name]: type === "string" ? [] : 0.5 });
-        assert.equal(error.code, "INVALID_ARGUMENT");
-        assert.match(error.message, new RegExp(name));
-        assert.doesNotMatch(error.message, /unknown/);
+        // The endpoints of slot moves read a number as its text.
+        for (const value of type !== "string" ? [0.5] : path.startsWith("/v1/slots/") ? [[]] : [0.5, []]) {
+          const { error } = await sendRequest(path, { [name]: value });
+          assert.equal(error.code, "INVALID_ARGUMENT");
+          assert.match(error.message, new RegExp(name));
+          assert.doesNotMatch(error.message, /unknown/);
+        }
       }
     }
   }

@@ -106,6 +106,9 @@ class McpServerTest {
             remember | {'text':'a','tags':['embedding:x']}   | must not start with embedding:
             recall   | {'limit':0}                           | limit
             recall   | {'filter':{'tag':1}}                  | each key of filter must be
+            recall   | {'query':'tea','filter':{'tags':['food']}}        | tags
+            recall   | {'query':'tea','filter':{'tags':1}}               | tags
+            recall   | {'query':'tea','filter':{'tags':{'none':'food'}}} | none
             forget   | {'id':''}                             | id must not be empty
             """)
     void reportsBadArgumentsToTheAgent(String tool, String arguments, String expectedMessage) {

@@ -49,8 +49,10 @@ class VectorValidityTest extends SharedNamespaceFixture {
 
         JsonNode result = agent.callTool("recall", oldQuery);
         assertThat(result.findValuesAsText("text")).containsExactly(UNRELATED_TEXT);
-        assertThat(agent.callTool("recall", "{'query':'Paris'}").get("warning").asText())
-                .contains(": 1.", "--reindex");
+        // Without a word that matches, the outdated vector ranks first, and fills the limit of the first search.
+        JsonNode widened = agent.callTool("recall", "{'query':'lives in Paris','limit':1}");
+        assertThat(widened.findValuesAsText("text")).containsExactly(UNRELATED_TEXT);
+        assertThat(widened.get("warning").asText()).contains(": 1.", "--reindex");
         assertFirstIsWordMatch("{'query':'Peanuts'}", "Allergic to peanuts.");
     }
 
@@ -98,22 +100,24 @@ class VectorValidityTest extends SharedNamespaceFixture {
 
     @ParameterizedTest
     @CsvSource({
-        "讨厌芹菜, 讨厌榴莲",
-        "The user said that she hates 芹, The user said that she hates 榴",
-        "The user asked what to do with がき, The user asked what to do with かぎ",
-        "Любит чай, Боится собак",
-        "ชอบกาแฟ, กลัวสุนัข",
-        "Tôi không ăn cá, Tôi không ăn cà",
-        "Cá kho, Cà kho",
-        "Tôi thích dưa, Tôi thích dừa"
+        "讨厌芹菜, 讨厌榴莲, 2",
+        "The user said that she hates 芹, The user said that she hates 榴, 3",
+        "The user asked what to do with がき, The user asked what to do with かぎ, 3",
+        "Любит чай, Боится собак, 1",
+        "ชอบกาแฟ, กลัวสุนัข, 1",
+        "Tôi không ăn cá, Tôi không ăn cà, 2",
+        "Cá kho, Cà kho, 2",
+        "Tôi thích dưa, Tôi thích dừa, 2"
     })
-    void unreadableTextsMatchOnlyByTheirWords(String first, String second) throws IOException {
+    void unreadableTextsMatchOnlyByTheirWords(String first, String second, int wordMatchCount) throws IOException {
         rememberTexts(agent, first, UNRELATED_TEXT);
         JsonNode result = agent.callTool("remember", "{'text':'" + second + "'}");
 
         assertFirstIsWordMatch("{'query':'" + first + "'}", first);
-        assertThat(agent.callTool("recall", "{'query':'" + second + "'}").findValues("score"))
-                .isEmpty();
+        JsonNode recall = agent.callTool("recall", "{'query':'" + second + "'}");
+        assertThat(recall.findValues("score")).isEmpty();
+        assertThat(recall.findValuesAsText("text"))
+                .isEqualTo(List.of(second, first, UNRELATED_TEXT).subList(0, wordMatchCount));
         assertFirstIsWordMatch("{'query':'" + second + "'}", second);
         assertThat(agent.recallTexts("{'query':'music'}")).containsExactly(UNRELATED_TEXT);
         assertThat(result.get("warning").asText()).contains("only by its words");
