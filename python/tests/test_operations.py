@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from relaymem import AsyncClient, Client, Forget, Memory, Remember, RequestError, Update, _node, generate_request_id
+from scripted_cluster import wait_until
 
 
 def create_vector(*first_components):
@@ -299,6 +300,17 @@ def test_query_ranks_by_keywords_and_order_by_time(client, namespace):
     assert list_ids(client.list_memories(namespace, order="updated_at_ms")) == ["m1", "m2"]
 
 
+def is_refused_definitely(client, namespace):
+    """The client reports a refusal after an unanswered attempt as OUTCOME_UNKNOWN."""
+    with pytest.raises(RequestError, match=r"^(QUOTA_EXCEEDED|OUTCOME_UNKNOWN)") as refusal:
+        client.remember(namespace, "m2", "x" * 1000)
+    return refusal.value.code == "QUOTA_EXCEEDED"
+
+
+def list_requested_namespaces(client, prefix):
+    return [usage.namespace for usage in client.fetch_usage(prefix, by="requests") if usage.requests > 0]
+
+
 def test_quota_and_usage_cover_all_clusters(client, namespace):
     names = [f"{namespace}/{number}" for number in range(8)]
     for number, name in enumerate(names):
@@ -309,8 +321,8 @@ def test_quota_and_usage_cover_all_clusters(client, namespace):
     assert (quota.max_bytes, quota.max_total_bytes) == (1000, None)
     assert quota in client.list_quotas()
     for name in names:
-        with pytest.raises(RequestError, match=r"^QUOTA_EXCEEDED"):
-            client.remember(name, "m2", "x" * 1000)
+        wait_until(lambda name=name: is_refused_definitely(client, name))
     assert [usage.namespace for usage in client.fetch_usage(namespace, limit=6)] == names[:1:-1]
-    assert all(usage.requests > 0 for usage in client.fetch_usage(namespace, by="requests"))
+    # A report omits a node that does not serve at that moment.
+    wait_until(lambda: sorted(list_requested_namespaces(client, namespace)) == names)
     assert quota not in client.remove_quota(namespace)

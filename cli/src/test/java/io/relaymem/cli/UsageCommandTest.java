@@ -3,11 +3,13 @@ package io.relaymem.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.api.Credentials;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.HashSlots;
+import io.relaymem.api.RequestException;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
@@ -25,6 +27,7 @@ import io.relaymem.cluster.admin.AdminResponse;
 import io.relaymem.cluster.support.Polling;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -253,7 +256,13 @@ class UsageCommandTest {
     }
 
     private static void assertQuotaExceeded(String namespace, String expectedMessage) {
-        assertThatThrownBy(() -> rememberText(namespace, "m2", 1_500))
+        // The client reports a refusal after an unanswered attempt as OUTCOME_UNKNOWN.
+        RequestException refusal = Polling.waitForValue(
+                "a definite refusal",
+                ClusterFixture.TIMEOUT,
+                () -> Optional.of(assertThrows(RequestException.class, () -> rememberText(namespace, "m2", 1_500)))
+                        .filter(error -> error.getCode() != ErrorCode.OUTCOME_UNKNOWN));
+        assertThat(refusal)
                 .hasFieldOrPropertyWithValue("code", ErrorCode.QUOTA_EXCEEDED)
                 .hasMessageContaining(expectedMessage);
     }

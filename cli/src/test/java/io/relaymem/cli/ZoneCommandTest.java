@@ -140,10 +140,12 @@ class ZoneCommandTest {
             assertThat(drain.requireOutput()).containsPattern("\na +2 +0 +yes");
             assertThat(drain.errorOutput()).doesNotContain("still answers requests");
             int leaderId = cluster.waitForLeader(TIMEOUT);
-            assertThat(IdleNodes.waitUntilIdle(
-                            Map.of("drained", cluster.getAdmin(1), "leader", cluster.getAdmin(leaderId)),
-                            Duration.ZERO))
-                    .containsExactly("leader");
+            Polling.waitUntil("a sample in which the load has not paused", TIMEOUT, () -> {
+                List<String> busyNodes = IdleNodes.waitUntilIdle(
+                        Map.of("drained", cluster.getAdmin(1), "leader", cluster.getAdmin(leaderId)), Duration.ZERO);
+                assertThat(busyNodes).doesNotContain("drained");
+                return busyNodes.contains("leader");
+            });
             load.waitForWrites();
         }
 

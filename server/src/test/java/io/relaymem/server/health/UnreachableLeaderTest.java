@@ -53,19 +53,21 @@ class UnreachableLeaderTest {
                     () -> cluster.getStatus(1).get("leader").isInt());
             int leaderId = Math.max(1, cluster.getStatus(1).get("leader").asInt());
             cluster.getNode(leaderId).monitorHealth();
-            for (int count = 0; count < 2; count++) {
-                Channel client = connectTo(cluster.getAddress(leaderId).respPort());
-                dropReceivedPackets(client);
-                client.writeAndFlush(Unpooled.copiedBuffer("MEM.GET u m\r\n", UTF_8))
-                        .sync();
-            }
 
             SocketClient monitor = cluster.connectHttp(leaderId);
-            waitUntil(
-                    "the node reports the impairment",
-                    () -> monitor.getPath("/metrics")
+            // The node probes once after the last request. If it pauses before it replies, that probe finds nothing.
+            waitUntil("the node reports the impairment", () -> {
+                sendRequestsWithLostReplies(cluster.getAddress(leaderId).respPort());
+                for (int pollCount = 0; pollCount < 50; pollCount++) {
+                    if (monitor.getPath("/metrics")
                             .body()
-                            .contains("relaymem_impairment{impairment=\"unreachable_from_clients\"} 1.0"));
+                            .contains("relaymem_impairment{impairment=\"unreachable_from_clients\"} 1.0")) {
+                        return true;
+                    }
+                    TimeUnit.MILLISECONDS.sleep(100);
+                }
+                return false;
+            });
             waitUntil(
                     "another node leads",
                     () -> cluster.getStatus(leaderId).get("leader").asInt(leaderId) != leaderId);
@@ -112,6 +114,15 @@ class UnreachableLeaderTest {
             TcpStatistics statistics = Objects.requireNonNull(TcpStatistics.readStatistics(channel));
             assertThat(statistics)
                     .isEqualTo(new TcpStatistics(statistics.lostCount() + 1, statistics.lostCount(), 0, 0));
+        }
+    }
+
+    private void sendRequestsWithLostReplies(int port) throws InterruptedException {
+        for (int count = 0; count < 2; count++) {
+            Channel client = connectTo(port);
+            dropReceivedPackets(client);
+            client.writeAndFlush(Unpooled.copiedBuffer("MEM.GET u m\r\n", UTF_8))
+                    .sync();
         }
     }
 
