@@ -72,3 +72,17 @@ Wrong guesses from reading:
 - Concurrent writers of one namespace, retries after their result's eviction, and `max_total_bytes`.
 - More than about 2,000 requests/s or 20 MB in a fleet, and so any target for speed.
 - Separate machines and their host command, tokens and TLS, a handoff during a move, and the Python, MCP and stock Redis clients.
+
+## The race between a removal and a move
+
+7e069e5a checked the other clusters again just before it deleted the cluster. That only narrowed the window: a move that its target had admitted could commit at the source after the check, and on separate machines
+the nodes stop whenever the operator gets to it. An interrupted second check also left the cluster out of the fleet file.
+
+| Option | Verdict |
+|---|---|
+| All moves take the lock of the cluster changes | It misses a request to the endpoint, and an operator on another machine. |
+| The target refuses a move once its fleet file does not list it | That file may be copied later, or never. |
+| Raise all its slot versions to the maximum | No new state, but unsafe: a higher version tells a sealed source that the target has fenced. |
+| **The cluster commits `Retire`, which fails if it owns or imports a slot, and after which it refuses `Begin`** | Built, with two mutations. Its own log orders the two, so the second check is deleted. |
+
+A cluster none of whose nodes answers is still removed without that step.

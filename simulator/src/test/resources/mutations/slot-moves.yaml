@@ -262,3 +262,19 @@
     - in: engine.store.RequestIdTable
       from: "|| partitions[i].getEvictedDigest() != 0"
       to: ""
+
+- name: move_to_retired_cluster
+  rule: A retired cluster begins no import
+  test: scenario.SlotMoveTest#retiredClusterTakesNoSlots
+  edits:
+    - in: engine.move.MoveRules
+      from: "case Begin _ when isRetired -> MoveStatus.RETIRED;"
+      to: ""
+
+- name: retirement_with_slots
+  rule: A cluster that owns or imports a slot does not retire
+  test: scenario.SlotMoveTest#clusterThatImportsOrOwnsASlotDoesNotRetire
+  edits:
+    - in: engine.move.MoveRules
+      from: "if (!usedSlots.isEmpty()) {"
+      to: "if (false) {"

@@ -2,10 +2,13 @@ package io.relaymem.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.InstanceOfAssertFactories.THROWABLE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.collect.ObjectArrays;
+import com.google.common.reflect.Reflection;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.JavaClientLoad;
 import io.relaymem.cli.support.ProgramResult;
@@ -15,8 +18,12 @@ import io.relaymem.client.Memory;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.LocalDeployment;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.fleet.ClusterAdmin;
+import io.relaymem.cluster.move.FleetDeployment;
+import io.relaymem.cluster.move.FleetResizer;
+import io.relaymem.cluster.move.SlotMover;
 import io.relaymem.cluster.support.Polling;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
@@ -29,9 +36,11 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -142,6 +151,36 @@ class FleetGrowthTest {
                 .requireOutput();
         assertAllMemoriesArePresent();
         runFleet("move-slots", "--slots=4096-8191", "--to=c2").requireOutput();
+        assertAllMemoriesArePresent();
+    }
+
+    @Test
+    void clusterThatIsBeingRemovedAcceptsNoMove() {
+        startFleet();
+        runFleet("add-cluster").requireOutput();
+        FleetDeployment deployment = new LocalDeployment(LocalFleet.open(directory));
+        ClusterAdmin source = deployment.listAdmins().getFirst();
+        List<Throwable> refusals = new ArrayList<>();
+        // Requests a move after the command's last check, while the fleet file still lists the target.
+        FleetDeployment racingDeployment = Reflection.newProxy(FleetDeployment.class, (_, method, arguments) -> {
+            if (method.getName().equals("updateMap")) {
+                @SuppressWarnings("unchecked")
+                UnaryOperator<FleetMap> change = (UnaryOperator<FleetMap>) arguments[0];
+                if (change.apply(readMap()).findCluster("c2").isEmpty()) {
+                    refusals.add(catchThrowable(() -> source.postCommand(
+                            "/v1/slots/move",
+                            JsonNodeFactory.instance
+                                    .objectNode()
+                                    .put("to", "c2")
+                                    .putPOJO("slots", List.of(SlotRange.ALL)))));
+                }
+            }
+            return method.invoke(deployment, arguments);
+        });
+
+        new FleetResizer(racingDeployment, _ -> {}).removeCluster("c2", new SlotMover.Options(null, false));
+
+        assertThat(refusals).singleElement(THROWABLE).hasMessageContaining("cluster c2 is being removed");
         assertAllMemoriesArePresent();
     }
 

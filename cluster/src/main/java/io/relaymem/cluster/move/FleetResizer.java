@@ -1,7 +1,10 @@
 package io.relaymem.cluster.move;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.relaymem.api.ErrorCode;
 import io.relaymem.api.HashSlots;
 import io.relaymem.cluster.ClusterException;
+import io.relaymem.cluster.admin.AdminException;
 import io.relaymem.cluster.admin.MigrationTarget;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fleet.ClusterAdmin;
@@ -110,7 +113,7 @@ public final class FleetResizer {
             return state;
         }
         new SlotMover(deployment, listOtherAdmins(cluster.name()), progress).settleMoves();
-        if (!areAllSlotsOwnedByOthers(cluster.name())) {
+        if (!areAllSlotsOwnedByOthers(cluster.name()) || !tryRetireCluster(cluster.name())) {
             writeState(new State(state.adding, null, state.removedNames));
             throw new ClusterException(
                     "another command has moved slots to %s, so it was not removed".formatted(cluster.name()));
@@ -120,18 +123,6 @@ public final class FleetResizer {
                         .filter(other -> !other.name().equals(cluster.name()))
                         .toList()));
         deployment.distributeMap();
-        // A move that started since the check above would lose its slots with the cluster.
-        boolean hasRunningMove = listOtherAdmins(cluster.name()).stream()
-                .anyMatch(other ->
-                        SlotReport.fetchReport(other).describeOutgoingMove().isPresent());
-        if (hasRunningMove || !areAllSlotsOwnedByOthers(cluster.name())) {
-            deployment.updateMap(
-                    map -> map.withAddedCluster(new FleetCluster(cluster.name(), List.of(), cluster.nodes())));
-            deployment.distributeMap();
-            writeState(new State(state.adding, null, state.removedNames));
-            throw new ClusterException(
-                    "another command is moving slots, so %s was not removed".formatted(cluster.name()));
-        }
         deployment.destroyCluster(cluster);
         State finished = new State(
                 state.adding,
@@ -140,6 +131,33 @@ public final class FleetResizer {
                         .toList());
         writeState(finished);
         return finished;
+    }
+
+    /**
+     * Makes the cluster commit that it accepts no move, because one that starts after the last check would lose its slots with the
+     * cluster. Returns false if a move has reached it. A cluster that is no longer listed has passed this step.
+     */
+    private boolean tryRetireCluster(String name) {
+        Optional<ClusterAdmin> cluster = deployment.listAdmins().stream()
+                .filter(listed -> listed.getName().equals(name))
+                .filter(listed -> !listed.queryHealth().statuses().isEmpty())
+                .findFirst();
+        try {
+            cluster.ifPresent(answering -> {
+                var _ = answering.postCommand(
+                        "/v1/slots/retire",
+                        JsonNodeFactory.instance.objectNode().put("cluster", name));
+            });
+            return true;
+        } catch (AdminException e) {
+            if (e.getCode().equals(ErrorCode.MIGRATION_BLOCKED.name())) {
+                return false;
+            }
+            throw new ClusterException(
+                    "cannot make %s refuse moves (%s); repeat the command when it serves, or after stopping all its nodes"
+                            .formatted(name, e.getMessage()),
+                    e);
+        }
     }
 
     private List<ClusterAdmin> listOtherAdmins(String name) {

@@ -14,6 +14,7 @@ import io.relaymem.engine.move.MoveCommand.Purge;
 import io.relaymem.engine.move.MoveCommand.Release;
 import io.relaymem.engine.move.MoveCommand.RequestAbort;
 import io.relaymem.engine.move.MoveCommand.Resume;
+import io.relaymem.engine.move.MoveCommand.Retire;
 import io.relaymem.engine.move.MoveCommand.Seal;
 import io.relaymem.engine.move.MoveCommand.SetOwner;
 import io.relaymem.engine.move.MoveCommand.Start;
@@ -41,7 +42,8 @@ public final class MoveCodec {
         BEGIN,
         CHUNK,
         FENCE,
-        ABORT
+        ABORT,
+        RETIRE
     }
 
     private MoveCodec() {}
@@ -76,6 +78,7 @@ public final class MoveCodec {
                 source.encode(fields);
                 yield fields.putLong(wallOffsetMs).putLong(clockToleranceMs);
             }
+            case Retire _ -> beginCommand(Kind.RETIRE);
             case Chunk chunk -> encodeChunk(chunk);
             case Fence fence -> encodeFence(fence);
             case Abort(var move) -> beginCommand(Kind.ABORT, move);
@@ -151,6 +154,7 @@ public final class MoveCodec {
                         input.getFlag(),
                         input.getLong(),
                         input.getList(reader -> new Inheritance(reader.getSlots(), InheritedIndexes.decode(reader))));
+            case RETIRE -> new Retire();
             case ABORT -> new Abort(Move.decode(input));
         };
     }

@@ -49,6 +49,9 @@ public sealed interface MoveCommand {
     /** Declares that no namespace remains in the slots that were purging at {@code index}. */
     record FinishPurge(long index) implements MoveCommand {}
 
+    /** Promises to accept no move any more, unless the cluster owns or imports a slot. */
+    record Retire() implements MoveCommand {}
+
     /** The commands that the source sends to the target. */
     sealed interface ForTarget extends MoveCommand {}
 

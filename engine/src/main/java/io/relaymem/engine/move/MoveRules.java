@@ -12,6 +12,7 @@ import io.relaymem.engine.move.MoveCommand.Purge;
 import io.relaymem.engine.move.MoveCommand.Release;
 import io.relaymem.engine.move.MoveCommand.RequestAbort;
 import io.relaymem.engine.move.MoveCommand.Resume;
+import io.relaymem.engine.move.MoveCommand.Retire;
 import io.relaymem.engine.move.MoveCommand.Seal;
 import io.relaymem.engine.move.MoveCommand.SetOwner;
 import io.relaymem.engine.move.MoveCommand.Start;
@@ -41,6 +42,7 @@ public final class MoveRules {
     private long ownershipIndex;
     private @Nullable OutgoingMove outgoing;
     private String lastFailure;
+    private boolean isRetired;
 
     /** {@code position} is that of the command's entry, and {@code wallOffsetMs} is in force there. */
     public MoveRules(SlotTable table, EntryPosition position, long wallOffsetMs) {
@@ -53,6 +55,7 @@ public final class MoveRules {
         this.incoming = new ArrayList<>(table.incoming());
         this.sourceKeys = new ArrayList<>(table.sourceKeys());
         this.lastFailure = table.lastFailure();
+        this.isRetired = table.isRetired();
     }
 
     public SlotTable getTable() {
@@ -63,7 +66,8 @@ public final class MoveRules {
                 outgoing,
                 List.copyOf(incoming),
                 List.copyOf(sourceKeys),
-                lastFailure);
+                lastFailure,
+                isRetired);
     }
 
     public MoveStatus applyCommand(MoveCommand command) {
@@ -81,6 +85,8 @@ public final class MoveRules {
             case Resume resume -> resumeSlots(getTable().findOutgoing(resume.moveId()), resume);
             case Purge _ -> MoveStatus.OK;
             case FinishPurge(long index) -> finishPurge(index);
+            case Retire _ -> retireCluster();
+            case Begin _ when isRetired -> MoveStatus.RETIRED;
             case Begin begin -> beginImport(begin);
             case Chunk chunk -> acceptChunk(getTable().findIncoming(chunk.moveId()), chunk);
             case Abort(var move) when !move.target().equals(clusterName) -> MoveStatus.MALFORMED;
@@ -219,6 +225,16 @@ public final class MoveRules {
         changeEntries(
                 entries.selectSlots(entry -> entry.state() == SlotState.PURGING && entry.sinceIndex() <= scanIndex),
                 entry -> new SlotEntry(SlotState.ABSENT, entry.version(), 0, entry.owner(), entry.inherited()));
+        return MoveStatus.OK;
+    }
+
+    private MoveStatus retireCluster() {
+        BitSet usedSlots =
+                entries.selectSlots(entry -> entry.state() != SlotState.ABSENT && entry.state() != SlotState.PURGING);
+        if (!usedSlots.isEmpty()) {
+            return MoveStatus.BUSY;
+        }
+        isRetired = true;
         return MoveStatus.OK;
     }
 

@@ -23,7 +23,9 @@ public enum MoveStatus {
     ABORTED,
     /** The chunk does not fit the target's max-memory, and was not submitted. */
     MEMORY_FULL,
-    MALFORMED;
+    MALFORMED,
+    /** The target is being removed from the fleet. */
+    RETIRED;
 
     private static final List<MoveStatus> VALUES = List.of(values());
 

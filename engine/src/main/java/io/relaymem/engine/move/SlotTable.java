@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownershipIndex the index of the last entry that added or removed an owned slot
  * @param sourceKeys the clusters that may send moves
  * @param lastFailure why the last outgoing move ended without its fence, or an empty text
+ * @param isRetired whether the cluster accepts no move any more, so that its files can be deleted
  */
 public record SlotTable(
         String clusterName,
@@ -26,9 +27,10 @@ public record SlotTable(
         @Nullable OutgoingMove outgoing,
         List<IncomingMove> incoming,
         List<SourceKey> sourceKeys,
-        String lastFailure) {
+        String lastFailure,
+        boolean isRetired) {
     public static final SlotTable UNINITIALIZED =
-            new SlotTable("", SlotEntries.ABSENT, 0, null, List.of(), List.of(), "");
+            new SlotTable("", SlotEntries.ABSENT, 0, null, List.of(), List.of(), "", false);
 
     /** The hash of the key with which the nodes of {@code cluster} authenticate their moves. */
     public record SourceKey(String cluster, String keyHash) {}
@@ -122,6 +124,7 @@ public record SlotTable(
                 .putList(
                         sourceKeys, (key, writer) -> writer.putText(key.cluster).putText(key.keyHash))
                 .putText(lastFailure)
+                .putFlag(isRetired)
                 .toArray();
     }
 
@@ -134,6 +137,7 @@ public record SlotTable(
                 input.getOptional(OutgoingMove::decode),
                 input.getList(IncomingMove::decode),
                 input.getList(reader -> new SourceKey(reader.getText(), reader.getText())),
-                input.getText());
+                input.getText(),
+                input.getFlag());
     }
 }

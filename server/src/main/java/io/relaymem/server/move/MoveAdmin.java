@@ -38,7 +38,8 @@ public final class MoveAdmin {
     private static final String ABORT_PATH = "/v1/slots/abort";
     private static final String ADMIT_PATH = "/v1/slots/admit";
     private static final String OWNERS_PATH = "/v1/slots/owners";
-    public static final List<String> POST_PATHS = List.of(MOVE_PATH, ABORT_PATH, ADMIT_PATH, OWNERS_PATH);
+    private static final String RETIRE_PATH = "/v1/slots/retire";
+    public static final List<String> POST_PATHS = List.of(MOVE_PATH, ABORT_PATH, ADMIT_PATH, OWNERS_PATH, RETIRE_PATH);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(MoveAdmin.class);
     private static final long DEFAULT_BYTES_PER_SECOND = 64 << 20;
@@ -81,6 +82,7 @@ public final class MoveAdmin {
                 case ABORT_PATH -> abortMove(parseBody(body, MoveRequests.Abort.class));
                 case ADMIT_PATH -> admitSource(parseBody(body, MoveRequests.Admit.class));
                 case OWNERS_PATH -> setOwners(parseBody(body, MoveRequests.Owners.class));
+                case RETIRE_PATH -> retireCluster(parseBody(body, MoveRequests.Retire.class));
                 default -> describeTable();
             };
         } catch (ConfigException e) {
@@ -203,6 +205,9 @@ public final class MoveAdmin {
     }
 
     private void requireRoom(SlotTable table, BitSet slots, MoveRequests.Admit request) {
+        if (table.isRetired()) {
+            throw createBlocked("is being removed");
+        }
         if (!request.vectorFormat().equals(describeVectorFormat())) {
             throw createBlocked("stores %s, but %s stores %s"
                     .formatted(describeVectorFormat(), request.from(), request.vectorFormat()));
@@ -282,6 +287,17 @@ public final class MoveAdmin {
                                         + " With accept_data_loss, it deletes their memories, or takes the slots without any")
                                 .formatted(range.slots(), range.owner()));
             }
+        }
+        return describeTable();
+    }
+
+    private Reply retireCluster(MoveRequests.Retire request) {
+        if (!request.cluster().equals(config.clusterName())) {
+            throw RequestErrors.createInvalid("cluster must be this cluster's name, %s, got %s"
+                    .formatted(config.clusterName(), RequestErrors.quoteValue(request.cluster())));
+        }
+        if (calls.commitCommand(new MoveCommand.Retire()) != MoveStatus.OK) {
+            throw createBlocked("owns or is receiving slots");
         }
         return describeTable();
     }

@@ -144,6 +144,8 @@ final class MoveAttempt {
         steps.sendCommand(move.target(), this::encodeBegin, status -> {
             if (status == MoveStatus.OK) {
                 runRound(started, 1);
+            } else if (status == MoveStatus.RETIRED) {
+                endMove("cluster " + move.target() + " is being removed");
             } else {
                 endMove("cluster %s has the slots at version %d or higher".formatted(move.target(), move.version()));
             }

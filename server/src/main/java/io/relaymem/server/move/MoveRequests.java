@@ -28,6 +28,9 @@ final class MoveRequests {
     /** {@code from} names the source of an incoming move to discard. Without it, the outgoing move is aborted. */
     record Abort(@Nullable String from) {}
 
+    /** {@code cluster} must be the name of the cluster that gets the request. */
+    record Retire(String cluster) {}
+
     /**
      * What a source asks of its target.
      *

@@ -17,6 +17,7 @@ import io.relaymem.engine.SlotReader;
 import io.relaymem.engine.WriteCodec;
 import io.relaymem.engine.WriteStatus;
 import io.relaymem.engine.move.MoveCommand;
+import io.relaymem.engine.move.MoveStatus;
 import io.relaymem.engine.move.SlotState;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.server.move.MoveLimits;
@@ -339,6 +340,33 @@ class SlotMoveTest {
             script.completeMove(script.source, script.target);
 
             assertThat(script.listMemories(script.target)).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void retiredClusterTakesNoSlots() {
+        try (MoveScript script = new MoveScript()) {
+            script.commitRemember(script.source, "a");
+            List<Memory> expected = script.listMemories(script.source);
+            assertThat(script.target.commitCommand(new MoveCommand.Retire())).isEqualTo(MoveStatus.OK);
+
+            script.startMove(script.source, script.target);
+            script.waitUntilSettled();
+
+            assertThat(script.getTable(script.source).lastFailure()).endsWith("is being removed");
+            assertThat(script.listMemories(script.source)).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void clusterThatImportsOrOwnsASlotDoesNotRetire() {
+        try (MoveScript script = new MoveScript()) {
+            script.startMove(script.source, script.target);
+            script.waitForState(script.target, SlotState.IMPORTING);
+
+            assertThat(script.target.commitCommand(new MoveCommand.Retire())).isEqualTo(MoveStatus.BUSY);
+            script.waitUntilSettled();
+            assertThat(script.target.commitCommand(new MoveCommand.Retire())).isEqualTo(MoveStatus.BUSY);
         }
     }
 
