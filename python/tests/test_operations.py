@@ -307,7 +307,10 @@ def is_refused_definitely(client, namespace):
     return refusal.value.code == "QUOTA_EXCEEDED"
 
 
-def list_requested_namespaces(client, prefix):
+def list_requested_namespaces(client, prefix, names):
+    """Recall from each of `names` first, because a node samples the requests of a busy second."""
+    for name in names:
+        client.get(name, "m1")
     return [usage.namespace for usage in client.fetch_usage(prefix, by="requests") if usage.requests > 0]
 
 
@@ -324,5 +327,5 @@ def test_quota_and_usage_cover_all_clusters(client, namespace):
         wait_until(lambda name=name: is_refused_definitely(client, name))
     assert [usage.namespace for usage in client.fetch_usage(namespace, limit=6)] == names[:1:-1]
     # A report omits a node that does not serve at that moment.
-    wait_until(lambda: sorted(list_requested_namespaces(client, namespace)) == names)
+    wait_until(lambda: sorted(list_requested_namespaces(client, namespace, names)) == names)
     assert quota not in client.remove_quota(namespace)

@@ -44,7 +44,7 @@ class UnknownOutcomeTest {
                 String reply = switch (line) {
                     case "INFO" -> "$0\r\n\r\n";
                     case "NODES" -> "$" + nodeTable.length() + "\r\n" + nodeTable + "\r\n";
-                    case "UNORDERED" -> "+OK\r\n";
+                    case "SETINFO", "UNORDERED" -> "+OK\r\n";
                     case "REQID", "MEM.PROBE" -> "*2\r\n:" + sequence++ + "\r\n-ERR FORBIDDEN refused\r\n";
                     default -> "";
                 };
