@@ -68,6 +68,29 @@ A node spaces its rounds and batches, and asks a bare majority, only above 90,00
 
 They save 3 to 4% and may cost more in the kill's second, which decides the run. Default inlining alone is the candidate to time three times.
 
+## Result
+
+ec02b2e1 has these changes, the [client's](client-batches.md) and the [engine's](engine-cost-in-a-cluster.md). It ran the whole `main-job` at 700,000 requests/s alternately with 1da26b19, each with its own generator.
+[The limit](time-in-1da26b19.md) is about 8 µs a request. Recall p99 by phase, in ms:
+
+| Build | Steal time, % | Whole run | Handoff to kill | Kill to restart | After the restart | Longest write gap, ms | Nodes'; generator's µs | Probed |
+|---|---|---|---|---|---|---|---|---|
+| 1da26b19 | 16.6, 0.0, 0.0 | Collapse, 14.0, 10.0 | Collapse, 7.5, 7.2 | 87, 70, 35 | 15, 12, 9.3 | 115, 75, 69 | 23.2, 22.1, 22.3; 6.0 to 6.2 | 10, 2, 2% |
+| ec02b2e1 | 1.2, 0.0, 0.0 | 8.0, 4.3, 4.2 | 4.2, 3.6, 3.2 | 6.0, 4.5, 5.8 | 26, 4.8, 4.6 | 56, 63, 70 | 20.2, 19.0, 18.6; 5.6 to 5.8 | 55, 72, 72% |
+
+The run that missed had one second of 115 ms, 3 s after the restart began and without an event; its cause is not known. The nodes compute for 13 of their 25 cores; the rest of the time they wait for requests and for each other.
+
+`fleet-share` for 30 s, one run each, shortly before that commit:
+
+| Requests/s | Clients | Recall p50, p99, ms | Write p99 | Packets a request: all; the client's |
+|---|---|---|---|---|
+| 3,500 | Java | 2.3, 5.6 | 7.9 | 7.7; 2.9 |
+| | Plain | 2.3, 4.7 | 7.6 | 7.6; 3.1 |
+| 35,000 | Java | 2.8, 26 | 33 | 4.1; 2.4 |
+| | Plain | 2.7, 29 | 44 | 4.4; 2.6 |
+
+At 35,000/s, p99 was 5 to 12 ms while a node was down. The delay line is the suspect: on 12 vCPUs, its own echo had a p99 of 7.6 ms at that rate. `client=api` served only 319,000 of 400,000 requests/s with three calling threads (314b075f).
+
 ## What stands in the way
 
 - **A recall through the barrier makes about nine hops between threads that are 60 to 70% busy**, and each waits for the end of an iteration. That is the p50 of 2.5 ms. A probed recall makes three, and had 1.4 ms at 700,000/s. Only 30 to 40% are probed at 800,000/s.

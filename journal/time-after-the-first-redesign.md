@@ -4,7 +4,14 @@ All runs are on 32 AMD EPYC vCPUs with one disk, five CPUs for each node. None h
 
 ## The main job, alternating with the release
 
-[Performance](../docs/performance.md#the-main-job-on-loopback) has the totals of 87cee2d8. The same runs by phase, as recall p99 in ms:
+| Requests/s | Build | Steal time, % | Recall p50, ms | Recall p99, ms | Write p99, ms | Nodes' CPU per request, µs | Within the limits |
+|---|---|---|---|---|---|---|---|
+| 500,000 | 1da26b19 | 4.0, 0.2, 0.8 | 3.5, 2.8, 2.7 | 15.9, 7.1, 12.5 | 29.7, 15.2, 27.0 | 26.5, 26.4, 26.3 | 0 of 3 |
+| | 87cee2d8 | 0.4, 0.4, 0.7 | 0.85, 0.89, 0.85 | 3.8, 8.9, 6.0 | 8.0, 14.9, 9.6 | 28.8, 29.3, 28.9 | 1 of 3 |
+| 700,000 | 1da26b19 | 6.8, 0.2, 0.1 | 5.9, 3.6, 3.4 | 39.2, 15.0, 13.6 | 44.8, 22.3, 25.5 | 23.6, 22.8, 22.4 | 0 of 3 |
+| | 87cee2d8 | 2.4, 0.2, 7.6 | 2.1, 1.5, 3.2 | 9.0, 6.4, 16.6 | 13.4, 12.4, 22.5 | 25.7, 26.6, 24.6 | 0 of 3 |
+
+The same runs by phase, as recall p99 in ms:
 
 | Requests/s | Build | Handoff to kill | Kill to restart | After the restart | Longest write gap, ms | Generator, µs |
 |---|---|---|---|---|---|---|
