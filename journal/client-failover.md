@@ -39,7 +39,7 @@ The backlog now uses no lambda, the generator runs with `-XX:-UseTypeSpeculation
 With one vCPU for each node, the whole run then had a recall p99 of 6.8 ms and a write p99 of 9.9 ms, and 99.6% of the results came from the client's zone. The restart raised no second's recall p99 above 12 ms.
 Seconds without an event had 3.4 to 8.7 ms there, so that machine cannot show whether the limit of 5 ms holds.
 
-On 32 vCPUs, in single runs of 30 s at 5810f2ae with a change to the nodes' pacing:
+On 32 vCPUs, in single runs of 30 s at 49e52459 with a change to the nodes' pacing:
 
 | Run | Result |
 |---|---|

@@ -68,6 +68,8 @@ The rest is spread: splitting and hashing words 22%, Lucene for uncached words 1
 ## Mistakes
 
 - The analyzer's tables were static fields at first. A node initializes all its classes when it starts, so every node would have loaded ICU.
+- The first search then loaded them itself, without checking its deadline. With five cold nodes on three vCPUs, `chaos` saw six replies after 2.1 to 2.8 s; the five that it printed were keyword searches in the first second.
+  A thread of its own now loads them, and a search stops waiting at its deadline.
 - The benchmark's texts were random letters, in which no word is common. `hybrid_search_fraction` therefore has its own vocabulary.
 
 ## What stands in the way

@@ -75,7 +75,8 @@ public final class KeywordView implements AutoCloseable {
     }
 
     /** Returns the terms of {@code query} for a {@link Bm25Ranking}. It needs no lock. */
-    public static long[] analyzeQuery(byte[] query) {
+    public static long[] analyzeQuery(byte[] query, Runnable deadlineCheck) {
+        TermHasher.waitUntilLoaded(deadlineCheck);
         return TermHasher.getForCurrentThread().hashQuery(query);
     }
 

@@ -8,19 +8,20 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.security.SecureRandom;
-import org.jspecify.annotations.Nullable;
 
 /** Turns text into the 63-bit hashes of its terms. One thread reuses an instance. */
 final class TermHasher {
     private static final int CACHED_WORD_COUNT = 1 << 17;
     private static final int WORDS_PER_BATCH = 64;
-    private static final ThreadLocal<TermHasher> CURRENT = ThreadLocal.withInitial(() -> new TermHasher(loadTables()));
 
     /** Marks a term that was written as a stop word. It is clear in the terms that this class returns. */
     private static final long STOP_WORD_BIT = 1;
 
     /** Loading them takes about 0.3 s, so a node does it only when it is first searched by text. */
-    private static volatile @Nullable Tables sharedTables;
+    private static final BackgroundLoad<Tables> TABLES = new BackgroundLoad<>("keyword-tables", TermHasher::loadTables);
+
+    private static final ThreadLocal<TermHasher> CURRENT =
+            ThreadLocal.withInitial(() -> new TermHasher(TABLES.waitForValue(() -> {})));
 
     private final WordAnalyzer analyzer = new WordAnalyzer();
     private final int[] wordStarts = new int[WORDS_PER_BATCH];
@@ -47,7 +48,12 @@ final class TermHasher {
     }
 
     static boolean isLoaded() {
-        return sharedTables != null;
+        return TABLES.isLoaded();
+    }
+
+    /** On a node that lacks CPU, the load takes seconds. {@code deadlineCheck} throws to end the wait. */
+    static void waitUntilLoaded(Runnable deadlineCheck) {
+        var _ = TABLES.waitForValue(deadlineCheck);
     }
 
     /** Returns the distinct terms in order, without English stop words unless there are no others. */
@@ -116,15 +122,10 @@ final class TermHasher {
         }
     }
 
-    private static synchronized Tables loadTables() {
-        Tables tables = sharedTables;
-        if (tables == null) {
-            Hasher64 hasher = Hashing.polymurHash2_0(0, new SecureRandom().nextLong());
-            // Thai loads a dictionary, which an event loop must not wait for.
-            new WordAnalyzer().analyzeWord("ภาษาไทย", (_, _) -> {});
-            tables = new Tables(hasher, new long[2 * CACHED_WORD_COUNT]);
-            sharedTables = tables;
-        }
-        return tables;
+    private static Tables loadTables() {
+        Hasher64 hasher = Hashing.polymurHash2_0(0, new SecureRandom().nextLong());
+        // Thai loads a dictionary, which an event loop must not wait for.
+        new WordAnalyzer().analyzeWord("ภาษาไทย", (_, _) -> {});
+        return new Tables(hasher, new long[2 * CACHED_WORD_COUNT]);
     }
 }

@@ -169,7 +169,7 @@ public final class KeywordScan implements Scan {
     }
 
     private void rankByKeywords(KeywordView keywords) {
-        long[] terms = KeywordView.analyzeQuery(Objects.requireNonNull(request.query()));
+        long[] terms = KeywordView.analyzeQuery(Objects.requireNonNull(request.query()), deadlineCheck);
         keywords.updateSegments(terms, workOffer, deadlineCheck);
         if (!keywords.isComplete()) {
             return;
