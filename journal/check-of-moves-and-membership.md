@@ -85,4 +85,6 @@ the nodes stop whenever the operator gets to it. An interrupted second check als
 | Raise all its slot versions to the maximum | No new state, but unsafe: a higher version tells a sealed source that the target has fenced. |
 | **The cluster commits `Retire`, which fails if it owns or imports a slot, and after which it refuses `Begin`** | Built, with two mutations. Its own log orders the two, so the second check is deleted. |
 
-A cluster none of whose nodes answers is still removed without that step.
+That closes defects 3 and 5 for a cluster that answers. A model that had not written it read the change, and found that an abandoned import blocked `Retire`, that a rerun could strand an unlisted cluster, and that a source
+could keep waiting for it. The command now discards the imports, retires the cluster, and only then waits for the other clusters and checks them; these three paths have no test.
+**A cluster none of whose nodes answers is still removed without `Retire`.** If it runs, and a move to it starts after the last check, those slots are lost. Stopping its nodes before that check would close this too.

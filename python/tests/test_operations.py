@@ -308,9 +308,9 @@ def is_refused_definitely(client, namespace):
 
 
 def list_requested_namespaces(client, prefix, names):
-    """Recall from each of `names` first, because a node samples the requests of a busy second."""
+    """Write to each of `names` first, because a node samples the requests of a busy second."""
     for name in names:
-        client.get(name, "m1")
+        is_refused_definitely(client, name)
     return [usage.namespace for usage in client.fetch_usage(prefix, by="requests") if usage.requests > 0]
 
 

@@ -112,8 +112,10 @@ public final class FleetResizer {
         if (cluster == null) {
             return state;
         }
-        new SlotMover(deployment, listOtherAdmins(cluster.name()), progress).settleMoves();
-        if (!areAllSlotsOwnedByOthers(cluster.name()) || !tryRetireCluster(cluster.name())) {
+        // A cluster that is no longer listed has passed this step in an interrupted run.
+        if (!deployment.listAdmins().stream()
+                .filter(listed -> listed.getName().equals(cluster.name()))
+                .allMatch(this::tryReleaseCluster)) {
             writeState(new State(state.adding, null, state.removedNames));
             throw new ClusterException(
                     "another command has moved slots to %s, so it was not removed".formatted(cluster.name()));
@@ -133,21 +135,28 @@ public final class FleetResizer {
         return finished;
     }
 
+    /** Returns whether the other clusters own all slots. A cluster that does not answer is taken to be stopped. */
+    private boolean tryReleaseCluster(ClusterAdmin cluster) {
+        if (!cluster.queryHealth().statuses().isEmpty() && !tryRetireCluster(cluster)) {
+            return false;
+        }
+        new SlotMover(deployment, listOtherAdmins(cluster.getName()), progress).settleMoves();
+        return areAllSlotsOwnedByOthers(cluster.getName());
+    }
+
     /**
-     * Makes the cluster commit that it accepts no move, because one that starts after the last check would lose its slots with the
-     * cluster. Returns false if a move has reached it. A cluster that is no longer listed has passed this step.
+     * Makes the cluster discard its imports and commit that it accepts no move, because one that starts after the last check would
+     * lose its slots with the cluster. Returns false if a move has reached it.
      */
-    private boolean tryRetireCluster(String name) {
-        Optional<ClusterAdmin> cluster = deployment.listAdmins().stream()
-                .filter(listed -> listed.getName().equals(name))
-                .filter(listed -> !listed.queryHealth().statuses().isEmpty())
-                .findFirst();
+    private static boolean tryRetireCluster(ClusterAdmin cluster) {
+        String name = cluster.getName();
         try {
-            cluster.ifPresent(answering -> {
-                var _ = answering.postCommand(
-                        "/v1/slots/retire",
-                        JsonNodeFactory.instance.objectNode().put("cluster", name));
-            });
+            for (String source : SlotReport.fetchReport(cluster).listSourceNames()) {
+                var _ = cluster.postCommand(
+                        "/v1/slots/abort", JsonNodeFactory.instance.objectNode().put("from", source));
+            }
+            var _ = cluster.postCommand(
+                    "/v1/slots/retire", JsonNodeFactory.instance.objectNode().put("cluster", name));
             return true;
         } catch (AdminException e) {
             if (e.getCode().equals(ErrorCode.MIGRATION_BLOCKED.name())) {
