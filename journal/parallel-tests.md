@@ -38,3 +38,10 @@ The margin to 12 minutes is small. The build before the tests takes 65 s, and th
 - The ports of `TestConfigs` were 3,000 for each fork, which reaches `FreePorts` at the fourth fork and the ephemeral ports at the eleventh.
 - At the lowest priority beside a load average above 100, three tests missed the 2 s bound on replies. A fork's CPUs protect it from other tests, not from other programs.
 - Updating the checkout during a run failed 135 mutations, because they compile the sources against the earlier classes.
+
+## With slot moves, membership and keyword search
+
+The suite has grown to 3,182 tests, and took 12:37 and 12:20 in new clones on 32 idle vCPUs. So it misses its 12 minutes. The nodes' [class archive](restart-time.md) is not yet used in tests.
+
+The first of those runs failed three tests, none of which the authors of the causes had run or could pass on their shared cores: a mock that did not know a new handshake command, an assertion that ignored the sampling
+of requests, and `chaos`, whose late replies were blamed on cold nodes. They were the [first keyword searches](keyword-recall.md). A whole run beside eight builds had passed no more than 24 long tests in 12 minutes, and was abandoned.
