@@ -45,3 +45,6 @@ The suite has grown to 3,182 tests, and took 12:37 and 12:20 in new clones on 32
 
 The first of those runs failed three tests, none of which the authors of the causes had run or could pass on their shared cores: a mock that did not know a new handshake command, an assertion that ignored the sampling
 of requests, and `chaos`, whose late replies were blamed on cold nodes. They were the [first keyword searches](keyword-recall.md). A whole run beside eight builds had passed no more than 24 long tests in 12 minutes, and was abandoned.
+
+A third run (12:33) failed `PlainDriverTest.followsRedirectsAndAvoidsAStoppedNode`, which had not changed: all four tries of one write timed out, in 906 ms. It was not reproduced. Two causes in its mocks are possible, and both are removed:
+their virtual threads could wait for a carrier, and the stopped node had a thread in `accept` that could still take a connection. The assertions and timeouts are the same.

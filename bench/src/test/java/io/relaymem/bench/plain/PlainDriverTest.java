@@ -82,7 +82,8 @@ class PlainDriverTest {
     void followsRedirectsAndAvoidsAStoppedNode() throws IOException {
         int leaderPort = startServer(WRITE_REPLY).getLocalPort();
         startServer("-MOVED 1 127.0.0.1:" + leaderPort + "\r\n");
-        startServer("").close();
+        // A thread in accept could still take a connection after the close, and then stay silent.
+        openListener().close();
         Driver driver = connectClients(3);
 
         for (int count = 0; count < 100; count++) {
@@ -144,16 +145,26 @@ class PlainDriverTest {
         return outcome.orTimeout(30, TimeUnit.SECONDS).join();
     }
 
-    private ServerSocket startServer(String reply) throws IOException {
+    private ServerSocket openListener() throws IOException {
         ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
         listeners.add(listener);
-        Thread.startVirtualThread(() -> serveConnection(listener, reply));
+        return listener;
+    }
+
+    /** A virtual thread could wait for a carrier behind those of earlier tests, for longer than the client's timeout. */
+    private void startAccepting(ServerSocket listener, String reply) {
+        Thread.ofPlatform().daemon().start(() -> serveConnection(listener, reply));
+    }
+
+    private ServerSocket startServer(String reply) throws IOException {
+        ServerSocket listener = openListener();
+        startAccepting(listener, reply);
         return listener;
     }
 
     private void serveConnection(ServerSocket listener, String reply) {
         try (Socket socket = listener.accept()) {
-            Thread.startVirtualThread(() -> serveConnection(listener, reply));
+            startAccepting(listener, reply);
             BufferedReader input = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
             for (String header = input.readLine(); header != null; header = input.readLine()) {
                 List<String> arguments = input.lines()
