@@ -67,3 +67,8 @@ With pauses, these passed once: `MembershipTest` (server), `MembershipCommandTes
 - `OutdatedClientTest` asks once whether a client is listed, and `sumsTheRequestsOfAllNodes` needs its requests to be less than a minute old.
 - `aRedirectToAClusterThatClaimsAllSlotsIsNotFollowed` has a timeout of 2 s, so a long pause makes it pass without a check. `leaderWhoseRepliesReachNoClientResigns` also accepts an election that a pause caused.
 - `backupsFitTheSlotsOfTheirTime` and the new tests of `ClientFleetTest` and `NodeInitializationTest` were read, but not run with pauses.
+
+## Restored afterwards
+
+Repeating a scenario until it passes is a weaker test, so `ProbingClientTest` and `LowRateClientTest` again run each scenario once, with their earlier counts. The failure that had prompted the repetition was a defect of the client, which is fixed.
+Both classes then passed in 20 of 20 JVMs, two on each three vCPUs. A pause of a second can still fail them.

@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,11 +87,11 @@ class LowRateClientTest {
         return listServingNodes(namespace -> client.recall(namespace, Query.get("m1")));
     }
 
-    /** Returns when {@code expected} has served two thirds of a series. Hedges and trials take the rest, or disturb a series. */
-    private static void waitForMainNode(Supplier<List<Long>> series, long expected) {
-        while (Collections.frequency(series.get(), expected) <= RECALL_COUNT * 2 / 3) {
-            // The test's timeout ends this if the client prefers another node.
-        }
+    /** The remainder is left to hedges and trials, which a busy machine can cause. */
+    private static void assertMainNode(List<Long> servingNodes, long expected) {
+        assertThat(Collections.frequency(servingNodes, expected))
+                .as("recalls of node %d among %s", expected, servingNodes)
+                .isGreaterThan(RECALL_COUNT * 2 / 3);
     }
 
     @Test
@@ -101,8 +100,8 @@ class LowRateClientTest {
                 RelaymemClient second = connectFromZone("b")) {
             long expected = nodes.get(1).getAddress().compareTo(nodes.get(4).getAddress()) < 0 ? 2 : 5;
 
-            waitForMainNode(() -> listServingNodes(first), expected);
-            waitForMainNode(() -> listServingNodes(second), expected);
+            assertMainNode(listServingNodes(first), expected);
+            assertMainNode(listServingNodes(second), expected);
 
             assertThat(nodes).allMatch(node -> node.probeCommands.isEmpty());
         }
@@ -153,7 +152,7 @@ class LowRateClientTest {
     void aDrainedZoneServesOnlyIfNoOtherDoes() throws IOException {
         setDrainedZones("a,b");
         try (RelaymemClient client = connectFromZone("b")) {
-            waitForMainNode(() -> listServingNodes(client), 3);
+            assertMainNode(listServingNodes(client), 3);
 
             nodes.get(2).stopServer();
 
@@ -167,7 +166,7 @@ class LowRateClientTest {
         SlowClock clock = new SlowClock();
         try (RelaymemClient client = clock.connectClient(
                 ClientOptions.DEFAULTS.withZone("c"), nodes.getFirst().getAddress())) {
-            waitForMainNode(() -> listServingNodes(client), 3);
+            assertMainNode(listServingNodes(client), 3);
             nodes.forEach(node -> node.dataCommands.clear());
             nodes.get(2).replies = () -> {
                 clock.advanceTime(Duration.ofMillis(10));
@@ -202,7 +201,7 @@ class LowRateClientTest {
         try {
             IntStream.range(0, 3).forEach(_ -> listServingNodes(recall));
 
-            waitForMainNode(() -> listServingNodes(recall), 3);
+            assertMainNode(listServingNodes(recall), 3);
         } finally {
             group.execute(core::close);
             var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);

@@ -126,22 +126,6 @@ class ProbingClientTest {
         return IntStream.range(0, count).mapToObj(i -> recallIndex("u" + i)).toList();
     }
 
-    /** Returns at least {@code minCount} indexes, which include {@code expected}. */
-    private List<Long> recallIndexesUntil(long expected, int minCount) {
-        List<Long> indexes = new ArrayList<>();
-        while (!indexes.contains(expected)) {
-            indexes.addAll(recallIndexes(minCount));
-        }
-        return indexes;
-    }
-
-    /** Repeats {@code scenario}, which a paused thread can disturb, until it shows the expected behavior. */
-    private void repeatUntilObserved(BooleanSupplier scenario) {
-        do {
-            nodes.forEach(node -> node.server.probeCommands.clear());
-        } while (!scenario.getAsBoolean());
-    }
-
     private void recallUntil(BooleanSupplier condition) {
         for (int i = 0; !condition.getAsBoolean(); i++) {
             recallIndex("warm-up " + i);
@@ -186,7 +170,7 @@ class ProbingClientTest {
         delayReports(Duration.ofMillis(3));
         waitUntilAllNodesAreProbed();
 
-        assertThat(recallIndexesUntil(OLD_INDEX, 100)).isSubsetOf(OLD_INDEX, BARRIER_INDEX);
+        assertThat(recallIndexes(100)).contains(OLD_INDEX).isSubsetOf(OLD_INDEX, BARRIER_INDEX);
     }
 
     @Test
@@ -199,7 +183,7 @@ class ProbingClientTest {
         recallUntil(() -> recallIndex("idle") == OLD_INDEX);
         recallUntil(() -> nodes.stream().noneMatch(node -> node.server.probeCommands.isEmpty()));
 
-        repeatUntilObserved(() -> Collections.frequency(recallIndexes(10), OLD_INDEX) > 5);
+        recallUntil(() -> Collections.frequency(recallIndexes(10), OLD_INDEX) > 5);
     }
 
     @Test
@@ -220,15 +204,14 @@ class ProbingClientTest {
         leader.resultIndex = NEW_INDEX;
         waitUntilAllNodesAreProbed();
 
-        repeatUntilObserved(() -> {
-            List<Long> indexes = recallIndexes(200);
+        List<Long> indexes = recallIndexes(200);
 
-            assertThat(indexes).doesNotContain(OLD_INDEX);
-            return nodes.getFirst().server.probeCommands.stream()
-                    .filter(command -> !isProbe(command) && command.get(3).startsWith("u"))
-                    .anyMatch(command ->
-                            indexes.get(Integer.parseInt(command.get(3).substring(1))) == NEW_INDEX);
-        });
+        assertThat(indexes).doesNotContain(OLD_INDEX);
+        assertThat(nodes.getFirst().server.probeCommands.stream()
+                        .filter(command -> !isProbe(command) && command.get(3).startsWith("u"))
+                        .anyMatch(command ->
+                                indexes.get(Integer.parseInt(command.get(3).substring(1))) == NEW_INDEX))
+                .isTrue();
     }
 
     @Test
@@ -281,7 +264,7 @@ class ProbingClientTest {
         leader.server.probeReplies = _ -> NO_REPLY;
         leader.server.setReply(NO_REPLY);
 
-        recallIndexesUntil(OLD_INDEX, 200);
+        assertThat(recallIndexes(200)).contains(OLD_INDEX);
 
         assertThat(leader.server.probeCommands).hasSizeLessThan(50);
     }
@@ -305,11 +288,11 @@ class ProbingClientTest {
         nodes.forEach(node -> node.resultIndex = NEW_INDEX);
         delayReports(Duration.ofMillis(3));
         waitUntilAllNodesAreProbed();
-        assertThat(recallIndexesUntil(OLD_INDEX, 20)).doesNotContain(NEW_INDEX);
+        assertThat(recallIndexes(20)).contains(OLD_INDEX).doesNotContain(NEW_INDEX);
 
         nodes.forEach(node -> node.reportedIndex = NEW_INDEX);
 
-        assertThat(recallIndexesUntil(NEW_INDEX, 20)).doesNotContain(OLD_INDEX);
+        assertThat(recallIndexes(20)).contains(NEW_INDEX).doesNotContain(OLD_INDEX);
     }
 
     @ParameterizedTest
@@ -320,17 +303,15 @@ class ProbingClientTest {
         String expectedMode = delayMs == 0 ? "ONCE" : "REPEAT";
         recallUntil(() -> listProbeCommands().stream().anyMatch(command -> command.contains(expectedMode)));
 
-        repeatUntilObserved(() -> {
-            recallIndexes(101);
+        recallIndexes(101);
 
-            List<List<String>> commands = listProbeCommands();
-            List<Long> probeCounts = IntStream.range(0, 101)
-                    .mapToObj(i -> commands.stream()
-                            .filter(List.of("MEM.PROBE", "u" + i)::equals)
-                            .count())
-                    .toList();
-            return Collections.frequency(probeCounts, 2L) > 50;
-        });
+        List<List<String>> commands = listProbeCommands();
+        List<Long> probeCounts = IntStream.range(0, 101)
+                .mapToObj(i -> commands.stream()
+                        .filter(List.of("MEM.PROBE", "u" + i)::equals)
+                        .count())
+                .toList();
+        assertThat(Collections.frequency(probeCounts, 2L) > 50).isTrue();
     }
 
     @Test
@@ -345,19 +326,18 @@ class ProbingClientTest {
                             : replies.apply(command);
         }
 
-        repeatUntilObserved(() -> {
-            // The nodes that did not answer get probes again once their connections have been replaced.
-            waitUntilAllNodesAreProbed();
-            recallUntil(() -> recallIndex("u1") == OLD_INDEX);
-            probeCount.set(0);
+        // The nodes that did not answer get probes again once their connections have been replaced.
+        waitUntilAllNodesAreProbed();
+        recallUntil(() -> recallIndex("u1") == OLD_INDEX);
+        probeCount.set(0);
 
-            return recallIndex("last") == OLD_INDEX
-                    && probeCount.get() == 4
-                    && listProbeCommands().stream()
-                                    .filter(command -> !isProbe(command) && command.contains("last"))
-                                    .count()
-                            == 1;
-        });
+        assertThat(recallIndex("last") == OLD_INDEX
+                        && probeCount.get() == 4
+                        && listProbeCommands().stream()
+                                        .filter(command -> !isProbe(command) && command.contains("last"))
+                                        .count()
+                                == 1)
+                .isTrue();
     }
 
     @Test
@@ -374,15 +354,14 @@ class ProbingClientTest {
             };
         }
 
-        repeatUntilObserved(() -> {
-            List<Long> indexes = recallIndexes(200);
+        List<Long> indexes = recallIndexes(200);
 
-            assertThat(indexes).doesNotContain(OLD_INDEX);
-            List<List<String>> commands = listProbeCommands();
-            return IntStream.range(0, 200)
-                    .anyMatch(i -> indexes.get(i) == NEW_INDEX
-                            && Collections.frequency(commands, List.of("MEM.PROBE", "u" + i)) == 2);
-        });
+        assertThat(indexes).doesNotContain(OLD_INDEX);
+        List<List<String>> commands = listProbeCommands();
+        assertThat(IntStream.range(0, 200)
+                        .anyMatch(i -> indexes.get(i) == NEW_INDEX
+                                && Collections.frequency(commands, List.of("MEM.PROBE", "u" + i)) == 2))
+                .isTrue();
     }
 
     @Test
@@ -408,21 +387,19 @@ class ProbingClientTest {
         waitUntilAllNodesAreProbed();
         List<String> names = IntStream.range(0, 3000).mapToObj(i -> "u" + i / 2).toList();
 
-        repeatUntilObserved(() -> {
-            List<Recall> recalls = recallTogether(names);
+        List<Recall> recalls = recallTogether(names);
 
-            for (int i = 0; i < names.size(); i++) {
-                String expectedText = recalls.get(i).index() == OLD_INDEX ? names.get(i) : "barrier";
-                assertThat(recalls.get(i).memories().getFirst().text()).isEqualTo(expectedText);
-                assertThat(recalls.get(i).memories().getFirst().tags()).containsExactly("tag " + expectedText);
-            }
-            assertThat(listProbeCommands())
-                    .filteredOn(ProbingClientTest::isProbe)
-                    .allSatisfy(
-                            probe -> assertThat(probe).doesNotHaveDuplicates().hasSizeLessThanOrEqualTo(1025));
-            return recalls.stream().anyMatch(recall -> recall.index() == OLD_INDEX)
-                    && listProbeCommands().stream().anyMatch(command -> isProbe(command) && command.size() > 2);
-        });
+        for (int i = 0; i < names.size(); i++) {
+            String expectedText = recalls.get(i).index() == OLD_INDEX ? names.get(i) : "barrier";
+            assertThat(recalls.get(i).memories().getFirst().text()).isEqualTo(expectedText);
+            assertThat(recalls.get(i).memories().getFirst().tags()).containsExactly("tag " + expectedText);
+        }
+        assertThat(listProbeCommands())
+                .filteredOn(ProbingClientTest::isProbe)
+                .allSatisfy(probe -> assertThat(probe).doesNotHaveDuplicates().hasSizeLessThanOrEqualTo(1025));
+        assertThat(recalls.stream().anyMatch(recall -> recall.index() == OLD_INDEX)
+                        && listProbeCommands().stream().anyMatch(command -> isProbe(command) && command.size() > 2))
+                .isTrue();
     }
 
     @Test
