@@ -129,10 +129,10 @@ class SlowScanTest {
 
         CompletableFuture<Recall> scan = client.recallAsync("large", Query.search(1f));
         waitUntil(() -> scanCount.get() > 0);
-        for (int step = 0; step < 5; step++) {
-            clock.advanceTime(Duration.ofMillis(10));
-            serveOtherUsers(20);
-        }
+        // The scan is overdue for 50 ms of the client's time before another recall overtakes it.
+        clock.advanceTime(Duration.ofMillis(30));
+        LockSupport.parkNanos(Duration.ofMillis(400).toNanos());
+        serveOtherUsers(100);
 
         assertThat(scan).isNotDone();
         assertThat(scanCount).hasValue(1);
