@@ -78,6 +78,5 @@ Two more wrong guesses:
 ## Open
 
 - With seven members no id is free, so a node cannot be moved without removing it first.
-- A node with an empty disk counts the peers for its revocations by the initial count until it has caught up, which is too few after a cluster has grown.
 - The random runs do not combine membership changes with replacements, restores or digest differences.
 - Exclusion of silent nodes is not built. It would be a second mask in `Membership`, a rule in `Quorum`, and part of `BarrierVoters` and the reports' context.

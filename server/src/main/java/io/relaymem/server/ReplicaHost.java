@@ -217,8 +217,9 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
 
     @Override
     public void onMessage(Envelope envelope) {
-        if (tokens != null && envelope.message() instanceof Message.PeerReport) {
-            tokens.getRecovery().onPeerReport(envelope.sender());
+        if (tokens != null && envelope.message() instanceof Message.PeerReport report) {
+            DiskStatus status = DiskStatus.min(report.legacyStatus(), report.raftStatus());
+            tokens.getRecovery().onPeerReport(envelope.sender(), status, envelope.generations());
         }
         if (isLoaded()) {
             idleDetector.recordMessage(envelope.sender());

@@ -1,5 +1,6 @@
 package io.relaymem.server.security;
 
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
 import io.relaymem.server.security.RevocationFile.Integrity;
@@ -14,10 +15,15 @@ import java.util.BitSet;
  * <p>Only the replica's thread reports events. Any thread may call the other methods.
  */
 public final class RevocationRecovery {
+    /** Of this many peers, one has not lost its disk if this node has. */
+    private static final int MAX_LOST_DISK_COUNT = 2;
+
     private final BitSet reportingPeerIds = new BitSet();
     private final int peerCount;
     private int requiredPeerCount;
     private int voterMask = -1;
+    private int highestNodeId;
+    private boolean isSizeKnown;
     private final Integrity integrity;
     private boolean needsAllPeers;
     private volatile DiskStatus diskStatus;
@@ -34,8 +40,13 @@ public final class RevocationRecovery {
         updateCompletion();
     }
 
-    /** Records that {@code nodeId} sent a report, which follows its revocations on the same connection. */
-    public void onPeerReport(int nodeId) {
+    /**
+     * Records a report, which follows the sender's revocations on the same connection. Each added node has one of the {@code generations}, which
+     * a sender with a stale disk may have lost.
+     */
+    public void onPeerReport(int nodeId, DiskStatus senderStatus, Generations generations) {
+        highestNodeId = generations.replacements().keySet().stream().reduce(highestNodeId, Math::max);
+        isSizeKnown |= senderStatus != DiskStatus.STALE;
         reportingPeerIds.set(nodeId);
         updateCompletion();
     }
@@ -70,12 +81,21 @@ public final class RevocationRecovery {
         return knownLoss;
     }
 
+    /** The membership of a stale disk may be that of the cluster's creation, however much it has grown since. */
+    private int computeRequiredPeerCount() {
+        if (diskStatus != DiskStatus.STALE) {
+            return requiredPeerCount;
+        }
+        int count = Math.max(requiredPeerCount, highestNodeId / 2);
+        return isSizeKnown ? count : Math.max(count, Math.min(peerCount, MAX_LOST_DISK_COUNT));
+    }
+
     private void updateCompletion() {
         needsAllPeers &= diskStatus != DiskStatus.CURRENT && reportingPeerIds.cardinality() < peerCount;
         boolean hasMajority = reportingPeerIds.stream()
                         .filter(nodeId -> (voterMask & (1 << nodeId)) != 0)
                         .count()
-                >= requiredPeerCount;
+                >= computeRequiredPeerCount();
         knownLoss = !hasMajority && (integrity == Integrity.DAMAGED || diskStatus == DiskStatus.STALE);
         complete =
                 (hasMajority && !needsAllPeers) || (integrity == Integrity.INTACT && diskStatus == DiskStatus.CURRENT);

@@ -3,6 +3,8 @@ package io.relaymem.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.relaymem.consensus.config.Generation;
+import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.server.security.ClientIdentity;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -48,12 +51,37 @@ class LostRevocationsTest {
     @Test
     void wipedNodeAcceptsNoTokenUntilTwoPeersHaveReported() {
         try (TokenStore store = openStore()) {
-            store.getRecovery().onPeerReport(2);
-            store.getRecovery().onPeerReport(2);
+            receiveReports(store, 2);
+            receiveReports(store, 2);
             assertThat(presentToken(store, "revoked")).hasMessageContaining(LOSS_MESSAGE);
 
             store.addRevocations(REVOCATIONS).join();
-            store.getRecovery().onPeerReport(3);
+            receiveReports(store, 3);
+            assertOnlyValidTokenIsAccepted(store);
+        }
+    }
+
+    @Test
+    void wipedNodeOfThreeNeedsOnePeerThatHasKeptItsDisk() {
+        try (TokenStore store = openStore(3)) {
+            receiveReports(store, 2);
+            assertThat(requestData(store, "valid")).isNull();
+        }
+    }
+
+    /** The first peer has lost its disk, or only its list. */
+    @ParameterizedTest
+    @EnumSource(names = {"STALE", "CURRENT"})
+    void wipedNodeOfAClusterThatHasGrownToFiveNeedsTwoPeers(DiskStatus firstPeerStatus) {
+        Generations grown = Generations.INITIAL.merge(5, new Generation(2, "127.0.0.1:7405:7415:7425"));
+        try (TokenStore store = openStore(3)) {
+            store.getRecovery()
+                    .onPeerReport(
+                            2, firstPeerStatus, firstPeerStatus == DiskStatus.STALE ? Generations.INITIAL : grown);
+            assertThat(requestData(store, "revoked")).hasMessageContaining(LOSS_MESSAGE);
+
+            store.addRevocations(REVOCATIONS).join();
+            store.getRecovery().onPeerReport(4, DiskStatus.CURRENT, grown);
             assertOnlyValidTokenIsAccepted(store);
         }
     }
@@ -96,14 +124,14 @@ class LostRevocationsTest {
         try (TokenStore store = openStore()) {
             assertThat(requestData(store, "valid")).hasMessageContaining(LOSS_MESSAGE);
             store.getRecovery().onDiskStatus(DiskStatus.UNVERIFIED);
-            store.getRecovery().onPeerReport(2);
+            receiveReports(store, 2);
             ClientIdentity identity = new ClientIdentity(store);
             identity.presentToken("valid");
             assertThat(catchThrowable(() -> identity.checkOperator("test"))).hasMessageContaining(LOSS_MESSAGE);
             assertThat(catchThrowable(identity::createReadFilter)).hasMessageContaining(LOSS_MESSAGE);
             assertThat(requestData(store, "valid")).hasMessageContaining(LOSS_MESSAGE);
 
-            store.getRecovery().onPeerReport(3);
+            receiveReports(store, 3);
             assertThat(requestData(store, "valid")).isNull();
         }
     }
@@ -186,19 +214,19 @@ class LostRevocationsTest {
         for (int startCount = 0; startCount < 2; startCount++) {
             try (TokenStore store = openStore()) {
                 store.getRecovery().onDiskStatus(DiskStatus.UNVERIFIED);
-                Stream.of(2, 3, 4).forEach(store.getRecovery()::onPeerReport);
+                receiveReports(store, 2, 3, 4);
                 store.addRevocations(Revocations.NONE).join();
                 assertThat(presentToken(store, "valid")).isNull();
                 assertThat(requestData(store, "revoked")).hasMessageContaining(LOSS_MESSAGE);
             }
         }
         try (TokenStore store = openStore()) {
-            Stream.of(2, 3, 4, 5).forEach(store.getRecovery()::onPeerReport);
+            receiveReports(store, 2, 3, 4, 5);
             store.addRevocations(REVOCATIONS).join();
             assertThat(requestData(store, "valid")).isNull();
         }
         try (TokenStore store = openStore()) {
-            Stream.of(2, 3).forEach(store.getRecovery()::onPeerReport);
+            receiveReports(store, 2, 3);
             assertThat(requestData(store, "valid")).isNull();
             assertOnlyValidTokenIsAccepted(store);
         }
@@ -210,7 +238,7 @@ class LostRevocationsTest {
         try (TokenStore store = openStore()) {
             store.getRecovery().onDiskStatus(DiskStatus.CURRENT);
             assertThat(requestData(store, "valid")).hasMessageContaining(LOSS_MESSAGE);
-            Stream.of(2, 3).forEach(store.getRecovery()::onPeerReport);
+            receiveReports(store, 2, 3);
             assertThat(requestData(store, "valid")).isNull();
             store.getRecovery().onDiskStatus(DiskStatus.UNVERIFIED);
             assertThat(requestData(store, "valid")).isNull();
@@ -245,9 +273,15 @@ class LostRevocationsTest {
     private void storeCompleteList() {
         NodeStorage.format(new LocalDisk(), createConfig());
         try (TokenStore store = openStore()) {
-            store.getRecovery().onPeerReport(2);
-            store.getRecovery().onPeerReport(3);
+            receiveReports(store, 2);
+            receiveReports(store, 3);
             assertThat(store.addRevocations(REVOCATIONS).join()).isTrue();
+        }
+    }
+
+    private static void receiveReports(TokenStore store, int... nodeIds) {
+        for (int nodeId : nodeIds) {
+            store.getRecovery().onPeerReport(nodeId, DiskStatus.CURRENT, Generations.INITIAL);
         }
     }
 
@@ -285,10 +319,14 @@ class LostRevocationsTest {
     }
 
     private TokenStore openStore() {
+        return openStore(5);
+    }
+
+    private TokenStore openStore(int initialNodeCount) {
         return new TokenStore(
                 directory.resolve("tokens.json"),
                 new RevocationFile(createConfig().dataDirectory()),
-                5);
+                initialNodeCount);
     }
 
     private void writeTokens(String... names) {
