@@ -29,8 +29,24 @@
   test: scenario.CatchUpTest#earlierPositionInAReportDoesNotEndTheRetention
   edits:
     - in: consensus.snapshot.WalRetention
-      from: "!needed.equals(neededPositions[nodeId]) && state.canSupplyEntriesAfter(needed)"
-      to: "!needed.equals(neededPositions[nodeId])"
+      from: "!state.canSupplyEntriesAfter(needed)"
+      to: "false"
+
+- name: download_from_another_node_retains_nothing
+  rule: Every node retains the WAL for a peer that downloads another node's snapshot
+  test: scenario.CatchUpTest#newLeaderContinuesADownloadOfAnEarlierSnapshot
+  edits:
+    - in: consensus.snapshot.WalRetention
+      from: "peers.isReachable(nodeId, nowNanos)"
+      to: "false"
+
+- name: log_before_the_latest_snapshot_is_dropped
+  rule: A large node retains the WAL since its previous snapshot
+  test: scenario.CatchUpTest#newLeaderContinuesADownloadOfAnEarlierSnapshot
+  edits:
+    - in: consensus.snapshot.WalRetention
+      from: "? previousPosition.index()"
+      to: "? Long.MAX_VALUE"
 
 - name: retention_without_progress
   rule: A peer without progress keeps no more log than a snapshot

@@ -26,6 +26,11 @@ final class WalRetention {
 
     private final long[] progressNanos = new long[ReplicaConfig.MAX_NODE_COUNT + 1];
 
+    /** The positions of this node's last two snapshots. */
+    private Position latestPosition = Position.ORIGIN;
+
+    private Position previousPosition = Position.ORIGIN;
+
     WalRetention(ReplicaState state, PeerTable peers, ChunkServer server) {
         this.state = state;
         this.context = state.getContext();
@@ -39,13 +44,16 @@ final class WalRetention {
     /** Must precede each release of the WAL for {@code latest}. */
     void updateRetention(SnapshotDescriptor latest, long nowNanos) {
         Layer layer = latest.metadata().position().layer();
-        long retainedIndex = Long.MAX_VALUE;
+        long retainedIndex = computeIndexForLaterDownloads(latest);
         for (int nodeId : context.getMembership().listMembers()) {
             Position needed = server.getPositionAfterTransfer(
                     nodeId, peers.getReport(nodeId).applied());
-            // A restarted peer reports its snapshot's position until it has applied its own log again.
-            boolean hasMoved = !needed.equals(neededPositions[nodeId]) && state.canSupplyEntriesAfter(needed);
-            if (hasMoved || server.hasTransfer(nodeId)) {
+            if (!state.canSupplyEntriesAfter(needed)) {
+                // The peer downloads another node's snapshot, or has restarted and not yet applied its own log again.
+                if (peers.isReachable(nodeId, nowNanos)) {
+                    neededPositions[nodeId] = new Position(layer, 0, storedLog.getBaseIndex(layer));
+                }
+            } else if (!needed.equals(neededPositions[nodeId]) || server.hasTransfer(nodeId)) {
                 neededPositions[nodeId] = needed;
                 progressNanos[nodeId] = nowNanos;
             }
@@ -56,6 +64,22 @@ final class WalRetention {
         for (Layer other : Layer.values()) {
             storedLog.retainAfter(other, other == layer ? retainedIndex : Long.MAX_VALUE);
         }
+    }
+
+    /**
+     * A peer may download another node's snapshot that precedes {@code latest}, and then follow this node. The nodes take turns, so
+     * the log since this node's previous snapshot continues it. That is worth keeping if it is smaller than a second download.
+     */
+    private long computeIndexForLaterDownloads(SnapshotDescriptor latest) {
+        Position position = latest.metadata().position();
+        if (!position.equals(latestPosition)) {
+            previousPosition = latestPosition;
+            latestPosition = position;
+        }
+        return previousPosition.layer() == position.layer()
+                        && latest.byteCount() > context.getLimits().snapshots().maxLogBytes()
+                ? previousPosition.index()
+                : Long.MAX_VALUE;
     }
 
     /** For a peer without progress, a log that exceeds the snapshot saves nothing. */

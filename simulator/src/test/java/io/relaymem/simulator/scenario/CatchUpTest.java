@@ -33,6 +33,7 @@ class CatchUpTest extends Scenario {
     private static final int WRITE_COUNT = 400;
 
     private final List<Event> eventsOfE = new ArrayList<>();
+    private final List<Integer> snapshotNodeIds = new ArrayList<>();
 
     @BeforeEach
     void startClusterWithFreeDiskSpace() {
@@ -44,6 +45,9 @@ class CatchUpTest extends Scenario {
             public void onReplicaEvent(SimulatedNode node, Event event, String detail) {
                 if (node.getId() == E) {
                     eventsOfE.add(event);
+                }
+                if (event == Event.SNAPSHOT_CREATED) {
+                    snapshotNodeIds.add(node.getId());
                 }
             }
         });
@@ -66,6 +70,23 @@ class CatchUpTest extends Scenario {
         assertThat(getState(A).getEnd().index() - firstIndex).isGreaterThan(WRITE_COUNT / 4);
         assertThat(eventsOfE).containsOnlyOnce(Event.DOWNLOAD_STARTED);
         assertThat(hasCaughtUp(A)).isTrue();
+    }
+
+    @Test
+    void newLeaderContinuesADownloadOfAnEarlierSnapshot() {
+        commitWrites(A, WRITE_COUNT);
+        waitForSnapshot(A);
+        getNode(A).setSnapshotsStalled(true);
+        waitForSnapshot(B);
+        restartWithEmptyDisk(E);
+        Interceptor link = holdMessages(MessageFilter.ofType(Message.ChunkReply.class));
+        script.runUntil("E starts a download", () -> eventsOfE.contains(Event.DOWNLOAD_STARTED));
+        getNode(A).setSnapshotsStalled(false);
+        commitWrites(A, WRITE_COUNT / 4);
+        script.electLeader(B, RAFT);
+        link.stopIntercepting();
+        script.runUntil("E has caught up", () -> hasCaughtUp(B));
+        assertThat(eventsOfE).containsOnlyOnce(Event.DOWNLOAD_STARTED);
     }
 
     @Test
@@ -139,6 +160,14 @@ class CatchUpTest extends Scenario {
         getNode(A).setDiskStalled(false);
         exchangeMessages();
         assertThat(appends.getPackets()).isEmpty();
+    }
+
+    /** Commits writes until {@code nodeId} has created another snapshot. */
+    private void waitForSnapshot(int nodeId) {
+        snapshotNodeIds.clear();
+        while (!snapshotNodeIds.contains(nodeId)) {
+            commitWrite();
+        }
     }
 
     private void commitWrite() {

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** E downloads a snapshot from A. A stall neither restarts the download nor stops A's snapshots. */
 class StalledDownloadTest extends Scenario {
@@ -114,10 +113,9 @@ class StalledDownloadTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the source drops the log that continues the snapshot in transfer",
-            withExceptions = AssertionError.class)
     void downloadOutlastsTheLogLimit() {
+        // A simulated disk has no free space by default.
+        getNode(A).getDisk().setFreeBytes(1L << 30);
         exceedLogLimit();
 
         assertDownloadCompletesWithoutRestart();
