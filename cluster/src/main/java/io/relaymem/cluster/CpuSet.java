@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 
 /** The CPUs on which a process may run. An empty set leaves its affinity unchanged. */
 public record CpuSet(List<Integer> cpuIds) {
@@ -64,6 +65,19 @@ public record CpuSet(List<Integer> cpuIds) {
                 ? command
                 : Stream.concat(Stream.of("taskset", "--cpu-list", formatList()), command.stream())
                         .toList();
+    }
+
+    /** Moves the calling thread to these CPUs. */
+    public void applyToCurrentThread() {
+        if (!isEmpty()) {
+            Path task = Uncheck.get(() -> Files.readSymbolicLink(Path.of("/proc/thread-self")));
+            Programs.runProgram(List.of(
+                    "taskset",
+                    "--cpu-list",
+                    "--pid",
+                    formatList(),
+                    task.getFileName().toString()));
+        }
     }
 
     /** Moves every thread of this process to these CPUs. */

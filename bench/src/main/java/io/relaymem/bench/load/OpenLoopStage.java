@@ -18,11 +18,15 @@ final class OpenLoopStage extends TimedStage {
     private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ArrivalSchedule schedule;
+    private final long lateSendNanos;
     private final long[] arrivalNanos = new long[MAX_BATCH_SIZE];
 
     OpenLoopStage(GeneratorThread thread, Measurements measurements, long startNanos, ArrivalSchedule schedule) {
         super(thread, measurements, startNanos);
         this.schedule = schedule;
+        lateSendNanos =
+                TimeUnit.MICROSECONDS.toNanos(thread.dataset().workload().sendIntervalMicros())
+                        + Measurements.MAX_SEND_LAG.toNanos();
     }
 
     @Override
@@ -43,6 +47,9 @@ final class OpenLoopStage extends TimedStage {
     private void issueArrival(long offsetNanos, long nowNanos) {
         boolean write = thread.factory().drawIsWrite();
         long scheduledNanos = startNanos + offsetNanos;
+        if (nowNanos - scheduledNanos > lateSendNanos) {
+            measurements.recordLateSend(offsetNanos);
+        }
         boolean sends = getInFlightCount() < MAX_IN_FLIGHT_COUNT && nowNanos - scheduledNanos < MAX_LAG_NANOS;
         GeneratedRequest request = sends ? thread.factory().drawRequest(write) : null;
         if (request == null) {

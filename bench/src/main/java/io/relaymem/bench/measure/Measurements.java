@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,11 @@ public final class Measurements {
     public static final Duration RECALL_P99_LIMIT = Duration.ofMillis(5);
     public static final Duration WRITE_P99_LIMIT = Duration.ofMillis(15);
 
+    /** A request that is sent this long after its send interval has ended counts as delayed by the generator. */
+    public static final Duration MAX_SEND_LAG = Duration.ofMillis(1);
+
     private final int durationSeconds;
+    private final int[] lateSendCounts;
     private final LatencySeries recalls;
     private final LatencySeries writes;
     private final Map<String, Long> failureCounts = new TreeMap<>();
@@ -31,6 +36,7 @@ public final class Measurements {
     public Measurements(int durationSeconds, @Nullable Sharding sharding) {
         clusters = sharding == null ? null : new ClusterMeasurements(sharding, durationSeconds);
         this.durationSeconds = durationSeconds;
+        lateSendCounts = new int[durationSeconds];
         recalls = new LatencySeries(durationSeconds, RECALL_P99_LIMIT);
         writes = new LatencySeries(durationSeconds, WRITE_P99_LIMIT);
     }
@@ -96,6 +102,16 @@ public final class Measurements {
         (write ? writes : recalls).recordUnsent(scheduledNanos);
     }
 
+    public void recordLateSend(long scheduledNanos) {
+        lateSendCounts[(int) TimeUnit.NANOSECONDS.toSeconds(scheduledNanos)]++;
+    }
+
+    public long countLateSends(int fromSecond, int toSecond) {
+        return Arrays.stream(lateSendCounts, fromSecond, toSecond)
+                .asLongStream()
+                .sum();
+    }
+
     /** Adds {@code other} to this object, and returns this object. */
     public Measurements addMeasurements(Measurements other) {
         recalls.addSeries(other.recalls);
@@ -104,6 +120,7 @@ public final class Measurements {
             clusters.addMeasurements(Objects.requireNonNull(other.clusters));
         }
         Arrays.setAll(pathCounts, path -> pathCounts[path] + other.pathCounts[path]);
+        Arrays.setAll(lateSendCounts, second -> lateSendCounts[second] + other.lateSendCounts[second]);
         zonedResultCount += other.zonedResultCount;
         inClientZoneCount += other.inClientZoneCount;
         other.failureCounts.forEach((cause, count) -> failureCounts.merge(cause, count, Long::sum));

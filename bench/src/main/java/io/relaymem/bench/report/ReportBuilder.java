@@ -43,9 +43,11 @@ public final class ReportBuilder {
         boolean correct = checks.wrongCount() == 0
                 && (replicas == ReplicaComparison.EQUAL || replicas == ReplicaComparison.NOT_SUPPORTED);
         List<SecondReport> timeline = IntStream.range(0, durationSeconds)
-                .mapToObj(second -> new SecondReport(
-                        IntervalReport.summarizeSeconds(measurements, second, second + 1),
-                        summarizeResources(second, second + 1)))
+                .mapToObj(second -> IntervalReport.summarizeSeconds(measurements, second, second + 1))
+                .map(interval -> new SecondReport(
+                        interval,
+                        summarizeResources(interval.startSecond(), interval.startSecond() + 1),
+                        summarizePackets(interval)))
                 .toList();
         IntervalReport total = IntervalReport.summarizeRun(measurements);
         return new RunReport(
@@ -70,17 +72,17 @@ public final class ReportBuilder {
                 timeline);
     }
 
-    private @Nullable PacketReport summarizePackets(IntervalReport total) {
+    private @Nullable PacketReport summarizePackets(IntervalReport interval) {
         PacketCounts counts = data.usageSamples()
-                .getLast()
-                .subtractUsage(data.usageSamples().getFirst())
+                .get(interval.startSecond() + interval.seconds())
+                .subtractUsage(data.usageSamples().get(interval.startSecond()))
                 .packets();
         if (counts.totalCount() == 0) {
             return null;
         }
         return PacketReport.divideCounts(
                 counts,
-                (double) total.goodput() * durationSeconds,
+                (double) interval.goodput() * interval.seconds(),
                 setup.workload().getZoneCount() > 0);
     }
 
@@ -152,6 +154,7 @@ public final class ReportBuilder {
                         .max()
                         .orElseThrow(),
                 usage.gcPauseCount(),
-                usage.gcPauseMs());
+                usage.gcPauseMs(),
+                measurements.countLateSends(from, to));
     }
 }

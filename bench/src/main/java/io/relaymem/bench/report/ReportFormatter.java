@@ -5,6 +5,7 @@ import io.relaymem.bench.check.CheckResult;
 import io.relaymem.bench.load.Traffic;
 import io.relaymem.bench.measure.ClusterSummary;
 import io.relaymem.bench.measure.LatencySummary;
+import io.relaymem.bench.measure.Measurements;
 import io.relaymem.bench.report.RunReport.EventReport;
 import io.relaymem.bench.report.RunReport.ResourceReport;
 import io.relaymem.bench.spi.CpuAssignment;
@@ -180,7 +181,8 @@ public final class ReportFormatter {
                         resources.generatorCores(),
                         resources.generatorResidentBytes())
                 + ", " + resources.generatorGcPauseCount() + " GC pauses totalling " + resources.generatorGcPauseMs()
-                + " ms");
+                + " ms, " + resources.generatorLateSendCount() + " requests sent over "
+                + Measurements.MAX_SEND_LAG.toMillis() + " ms late");
         lines.add(String.format(
                 Locale.ROOT,
                 "Machine: %.1f%% steal time, %.1f%% used by other processes",

@@ -68,7 +68,11 @@ public record RunReport(
             @Nullable Double recoverySeconds,
             IntervalReport interval) {}
 
-    /** CPU time is per successful request, and resident memory is the highest sample. */
+    /**
+     * CPU time is per successful request, and resident memory is the highest sample.
+     *
+     * @param generatorLateSendCount the requests that the generator sent over 1 ms after their send interval
+     */
     public record ResourceReport(
             double targetCpuMicrosPerRequest,
             double generatorCpuMicrosPerRequest,
@@ -79,8 +83,12 @@ public record RunReport(
             long targetResidentBytes,
             long generatorResidentBytes,
             long generatorGcPauseCount,
-            long generatorGcPauseMs) {}
+            long generatorGcPauseMs,
+            long generatorLateSendCount) {}
 
     /** One second of the run. */
-    public record SecondReport(IntervalReport requests, ResourceReport resources) {}
+    public record SecondReport(
+            IntervalReport requests,
+            ResourceReport resources,
+            @Nullable PacketReport packets) {}
 }

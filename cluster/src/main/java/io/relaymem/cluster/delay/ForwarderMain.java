@@ -28,11 +28,12 @@ public final class ForwarderMain {
         });
         CpuSet cpus = CpuSet.parseList(arguments[0]);
         List<String> modelAndCommand = List.of(arguments).subList(1, arguments.length);
+        CpuSet initialAffinity = CpuSet.readCurrentAffinity();
+        cpus.applyToCurrentProcess();
         Path countsFile = startForwarders(NetworkModel.parseArguments(modelAndCommand), cpus);
         List<String> command = new ArrayList<>(List.of("env", PacketCounter.FILE_VARIABLE + "=" + countsFile));
-        command.addAll(CpuSet.readCurrentAffinity()
-                .wrapCommand(modelAndCommand.subList(NetworkModel.ARGUMENT_COUNT, modelAndCommand.size())));
-        cpus.applyToCurrentProcess();
+        command.addAll(initialAffinity.wrapCommand(
+                modelAndCommand.subList(NetworkModel.ARGUMENT_COUNT, modelAndCommand.size())));
         System.exit(DelayedNetwork.runChildProcess(command));
     }
 
@@ -49,11 +50,21 @@ public final class ForwarderMain {
                         new TunQueue(DEVICE_NAME), links, new PacketCounter(countsFile, index), !cpus.isEmpty()));
             }
             configureRouting();
-            forwarders.forEach(Thread.ofPlatform().name("forwarder").daemon()::start);
+            for (int index = 0; index < forwarders.size(); index++) {
+                startForwarder(forwarders.get(index), cpus.isEmpty() ? cpus : cpus.selectRange(index, index + 1));
+            }
             return countsFile;
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("configure the network namespace", e);
         }
+    }
+
+    /** Two polling threads on one CPU would each stop for whole time slices. */
+    private static void startForwarder(PacketForwarder forwarder, CpuSet cpus) {
+        Thread.ofPlatform().name("forwarder").daemon().start(() -> {
+            cpus.applyToCurrentThread();
+            forwarder.run();
+        });
     }
 
     /** The routing rules would break any network that is in use. In a new namespace, lo has no address yet. */

@@ -22,6 +22,7 @@ public final class PacketCounter {
     private static final int CLIENT_COLUMN = 1;
     private static final int CROSS_ZONE_COLUMN = 2;
     private static final int CROSS_ZONE_BYTES_COLUMN = 3;
+    private static final int LATE_COLUMN = 4;
 
     private final MemorySegment row;
 
@@ -45,6 +46,10 @@ public final class PacketCounter {
         }
     }
 
+    void countLatePacket() {
+        addToColumn(LATE_COLUMN, 1);
+    }
+
     private void addToColumn(int column, long amount) {
         row.setAtIndex(JAVA_LONG, column, row.getAtIndex(JAVA_LONG, column) + amount);
     }
@@ -62,7 +67,8 @@ public final class PacketCounter {
                     sumColumn(rows, TOTAL_COLUMN),
                     sumColumn(rows, CLIENT_COLUMN),
                     sumColumn(rows, CROSS_ZONE_COLUMN),
-                    sumColumn(rows, CROSS_ZONE_BYTES_COLUMN));
+                    sumColumn(rows, CROSS_ZONE_BYTES_COLUMN),
+                    sumColumn(rows, LATE_COLUMN));
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("read the packet counts in " + file, e);
         }

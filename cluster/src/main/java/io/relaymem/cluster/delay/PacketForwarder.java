@@ -18,6 +18,7 @@ final class PacketForwarder implements Runnable {
     private static final int BUFFER_BYTES = 64 << 20;
     private static final int MAX_PACKET_COUNT = 1 << 16;
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_ERROR_NANOS = PacketCounts.MAX_ERROR.toNanos();
     private static final long ORIGIN_NANOS = System.nanoTime();
     private static final ValueLayout.OfInt IP_ADDRESS = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
     private static final int IP_VERSION = 4;
@@ -39,6 +40,10 @@ final class PacketForwarder implements Runnable {
     // A ring of packets. A position counts all bytes ever read; a packet at the end extends into the spare bytes.
     private final MemorySegment buffer = Arena.global().allocate(BUFFER_BYTES + MAX_PACKET_BYTES);
     private final long[] dueNanos = new long[MAX_PACKET_COUNT];
+
+    /** The longest time that each packet can have waited in the device's queue. */
+    private final long[] queueNanos = new long[MAX_PACKET_COUNT];
+
     private final long[] positions = new long[MAX_PACKET_COUNT];
     private final int[] packetLengths = new int[MAX_PACKET_COUNT];
     private final Step[] steps = new Step[MAX_PACKET_COUNT];
@@ -48,6 +53,9 @@ final class PacketForwarder implements Runnable {
     private int packetCount;
     private long headPosition;
     private long tailPosition;
+
+    /** The latest time at which the device's queue was known to be empty. */
+    private long lastEmptyNanos;
 
     /** With {@code busyPolling}, the thread never sleeps, so no wake-up adds to the delay. */
     PacketForwarder(TunQueue queue, LinkScheduler links, PacketCounter counter, boolean busyPolling) {
@@ -76,8 +84,13 @@ final class PacketForwarder implements Runnable {
 
     private boolean tryReceivePacket() {
         long offset = tailPosition % BUFFER_BYTES;
-        int length = isFull() ? 0 : queue.readPacket(buffer.address() + offset, MAX_PACKET_BYTES);
+        if (isFull()) {
+            return false;
+        }
+        long nowNanos = getElapsedNanos();
+        int length = queue.readPacket(buffer.address() + offset, MAX_PACKET_BYTES);
         if (length == 0) {
+            lastEmptyNanos = nowNanos;
             return false;
         }
         if (buffer.get(ValueLayout.JAVA_BYTE, offset) >> 4 != IP_VERSION) {
@@ -88,7 +101,9 @@ final class PacketForwarder implements Runnable {
         int destination = buffer.get(IP_ADDRESS, offset + DESTINATION_OFFSET);
         counter.countPacket(source, destination, links.getZoneIndex(source) != links.getZoneIndex(destination), length);
         int index = (headIndex + packetCount) % MAX_PACKET_COUNT;
-        dueNanos[index] = links.reserveLink(source, getElapsedNanos()) + links.getDelayNanos(source, destination);
+        long readNanos = getElapsedNanos();
+        dueNanos[index] = links.reserveLink(source, readNanos) + links.getDelayNanos(source, destination);
+        queueNanos[index] = readNanos - lastEmptyNanos;
         positions[index] = tailPosition;
         packetLengths[index] = length;
         steps[index] = Step.TRANSIT;
@@ -105,6 +120,9 @@ final class PacketForwarder implements Runnable {
             long offset = positions[index] % BUFFER_BYTES;
             if (steps[index] == Step.RECEIVER_LINK) {
                 queue.writePacket(buffer.address() + offset, packetLengths[index]);
+                if (queueNanos[index] + getElapsedNanos() - dueNanos[index] > MAX_ERROR_NANOS) {
+                    counter.countLatePacket();
+                }
                 releasePacket(pendingIndexes.dequeueInt());
                 return true;
             }
@@ -133,6 +151,8 @@ final class PacketForwarder implements Runnable {
             LockSupport.parkNanos(timeoutNanos);
         } else {
             queue.waitForPacket(timeoutNanos);
+            // The time of the wake-up cannot be measured.
+            lastEmptyNanos = getElapsedNanos();
         }
     }
 

@@ -2,7 +2,10 @@ package io.relaymem.cluster.delay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.relaymem.cluster.CpuSet;
+import io.relaymem.cluster.support.Polling;
+import io.relaymem.cluster.support.Programs;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -83,8 +86,32 @@ class DelayedNetworkTest {
                         .isGreaterThanOrEqualTo(LONG_ROUND_TRIP.dividedBy(2));
             }
             // A datagram has 28 bytes of headers.
-            assertThat(PacketCounter.readCounts()).isEqualTo(new PacketCounts(BURST_LENGTH + 1, BURST_LENGTH, 1, 29));
+            PacketCounts counts = PacketCounter.readCounts();
+            assertThat(counts).isEqualTo(new PacketCounts(BURST_LENGTH + 1, BURST_LENGTH, 1, 29, counts.lateCount()));
+            checkLatePacket();
             System.exit(EXPECTED_EXIT_STATUS);
+        }
+
+        /** Pauses the forwarder, which is this process's parent, until a packet that it has read is overdue. */
+        private static void checkLatePacket() throws IOException {
+            String forwarderId =
+                    Long.toString(ProcessHandle.current().parent().orElseThrow().pid());
+            try (DatagramSocket distantNode = new DatagramSocket(0, ZoneAddresses.getNodeAddress(1, 2));
+                    DatagramSocket node = new DatagramSocket(0, ZoneAddresses.getNodeAddress(0, 1))) {
+                distantNode.send(new DatagramPacket(new byte[] {1}, 1, node.getLocalSocketAddress()));
+                node.send(new DatagramPacket(new byte[] {2}, 1, node.getLocalSocketAddress()));
+                assertThat(receiveByte(node)).isEqualTo((byte) 2);
+                Programs.runProgram(List.of("sh", "-c", "kill -s STOP " + forwarderId));
+                Uninterruptibles.sleepUninterruptibly(
+                        LONG_ROUND_TRIP.dividedBy(2).plusMillis(20));
+                long initialCount = PacketCounter.readCounts().lateCount();
+                Programs.runProgram(List.of("sh", "-c", "kill -s CONT " + forwarderId));
+                assertThat(receiveByte(node)).isEqualTo((byte) 1);
+                Polling.waitUntil(
+                        "a late packet",
+                        Duration.ofSeconds(30),
+                        () -> PacketCounter.readCounts().lateCount() > initialCount);
+            }
         }
 
         private static byte receiveByte(DatagramSocket socket) throws IOException {
