@@ -28,6 +28,7 @@ final class ProbePolicy {
     /** The node that last reported as the leader. */
     private @Nullable Node leader;
 
+    private long leaderContextHash;
     private int majority;
     private boolean majorityReachable;
     private boolean allowsProbes;
@@ -46,7 +47,7 @@ final class ProbePolicy {
     /** Must precede the routing of each batch of recalls. */
     void beginFlush(long nowNanos) {
         updateReachability();
-        allowsProbes = majorityReachable && backoff.admitsRound(nowNanos);
+        allowsProbes = majorityReachable && !backoff.isSuspended(nowNanos);
     }
 
     /** Returns whether the first attempts of the current batch may be probed. */
@@ -90,7 +91,7 @@ final class ProbePolicy {
     }
 
     void recordConfirmation(boolean confirmed, long nowNanos) {
-        backoff.recordResult(confirmed, isNetworkSlow(), nowNanos);
+        backoff.recordResult(confirmed, nowNanos);
     }
 
     private boolean isNetworkSlow() {
@@ -171,21 +172,25 @@ final class ProbePolicy {
         return node.getReporter().isUsable() && !node.equals(recallNode);
     }
 
-    void recordReport(Node node, ReportHeader header, long latencyNanos) {
-        recordRole(node, header);
+    void recordReport(Node node, ReportHeader header, long latencyNanos, long nowNanos) {
+        recordRole(node, header, nowNanos);
         probeLatency.addSample(latencyNanos);
     }
 
-    void recordResult(Node node, ReportHeader header, long latencyNanos) {
-        recordRole(node, header);
+    void recordResult(Node node, ReportHeader header, long latencyNanos, long nowNanos) {
+        recordRole(node, header, nowNanos);
         if (header.leader()) {
             leaderRecallLatency.addSample(latencyNanos);
         }
     }
 
-    private void recordRole(Node node, ReportHeader header) {
+    private void recordRole(Node node, ReportHeader header, long nowNanos) {
         if (header.leader() != node.equals(leader)) {
             leader = header.leader() ? node : null;
+        }
+        if (header.leader() && header.contextHash() != leaderContextHash) {
+            leaderContextHash = header.contextHash();
+            backoff.recordNewLeader(nowNanos);
         }
     }
 

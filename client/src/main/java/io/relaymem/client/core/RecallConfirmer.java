@@ -30,7 +30,8 @@ final class RecallConfirmer {
             deliverResult(attempt, node, reply);
             return;
         }
-        policy.recordResult(node, reply.getReportHeader(), core.getNowNanos() - attempt.sentNanos());
+        long nowNanos = core.getNowNanos();
+        policy.recordResult(node, reply.getReportHeader(), nowNanos - attempt.sentNanos(), nowNanos);
         if (!tryResolveResult(round, attempt, node, reply)) {
             RecallReply copy = replyPool.isEmpty() ? new RecallReply() : replyPool.removeLast();
             copy.copyFrom(reply);
@@ -42,7 +43,7 @@ final class RecallConfirmer {
         // The time of the iteration's first event would understate the round trip.
         long nowNanos = core.readClock();
         node.getReporter().recordReport(header, nowNanos - round.getSentNanos(node), round.isOverdue(node), nowNanos);
-        policy.recordReport(node, header, node.getReporter().getLastLatencyNanos());
+        policy.recordReport(node, header, node.getReporter().getLastLatencyNanos(), nowNanos);
         round.pendingNodes.remove(node);
         round.addReport(header, input, offset);
         resolveHeldResults(round);

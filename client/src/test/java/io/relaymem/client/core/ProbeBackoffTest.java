@@ -1,71 +1,68 @@
 package io.relaymem.client.core;
 
+import static io.relaymem.client.core.ProbeBackoff.MAX_SUSPENSION_NANOS;
+import static io.relaymem.client.core.ProbeBackoff.MIN_FAILURE_NANOS;
+import static io.relaymem.client.core.ProbeBackoff.MIN_SUSPENSION_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ProbeBackoffTest {
-    @ParameterizedTest
-    @CsvSource({
-        "20, false, 5, false",
-        "14, false, 1, true",
-        "20, true, 5, false",
-        "5, true, 4, false",
-        "5, true, 5, true"
-    })
-    void suspendsProbesTemporarilyAboveAFailureRate(
-            int failurePeriod, boolean isNetworkSlow, int windowCount, boolean expected) {
-        ProbeBackoff backoff = new ProbeBackoff(0);
+    private final ProbeBackoff backoff = new ProbeBackoff(0);
 
-        long nowNanos = 0;
-        for (int index = 0; index < windowCount * ProbeBackoff.WINDOW_SIZE; index++) {
-            nowNanos += 50_000;
-            backoff.recordResult(index % failurePeriod != 0, isNetworkSlow, nowNanos);
+    /** One result in {@code failurePeriod} fails. */
+    private void recordWindow(int failurePeriod, long nowNanos) {
+        for (int index = 0; index < ProbeBackoff.WINDOW_SIZE; index++) {
+            backoff.recordResult(index % failurePeriod != 0, nowNanos);
         }
-
-        assertThat(backoff.isSuspended(nowNanos + ProbeBackoff.MIN_SUSPENSION_NANOS - 1))
-                .isEqualTo(expected);
-        assertThat(backoff.isSuspended(nowNanos + ProbeBackoff.MIN_SUSPENSION_NANOS))
-                .isFalse();
     }
 
     @ParameterizedTest
-    @CsvSource({"25, 1", "100, 16"})
-    void onlyASampleIsProbedUntilFewResultsFail(int failurePeriod, long expectedRoundCount) {
-        ProbeBackoff backoff = new ProbeBackoff(0);
-        for (int index = 0; index < ProbeBackoff.WINDOW_SIZE; index++) {
-            backoff.recordResult(/* confirmed= */ false, /* isNetworkSlow= */ false, 0);
-        }
-        assertThat(countAdmittedRounds(backoff, 0)).isZero();
-        long nowNanos = ProbeBackoff.MIN_SUSPENSION_NANOS;
-        assertThat(countAdmittedRounds(backoff, nowNanos)).isOne();
+    @CsvSource({"7, 0, false", "6, 0, true", "1, -1, false"})
+    void suspendsProbesTemporarilyAfterLastingFailures(int failurePeriod, long extraNanos, boolean expected) {
+        long nowNanos = MIN_FAILURE_NANOS + extraNanos;
 
-        for (int index = 0; index < ProbeBackoff.WINDOW_SIZE; index++) {
-            backoff.recordResult(index % failurePeriod != 0, /* isNetworkSlow= */ false, nowNanos);
-        }
+        recordWindow(failurePeriod, 0);
+        recordWindow(failurePeriod, nowNanos / 2);
+        recordWindow(failurePeriod, nowNanos);
 
-        assertThat(countAdmittedRounds(backoff, nowNanos)).isEqualTo(expectedRoundCount);
+        assertThat(backoff.isSuspended(nowNanos + MIN_SUSPENSION_NANOS - 1)).isEqualTo(expected);
+        assertThat(backoff.isSuspended(nowNanos + MIN_SUSPENSION_NANOS)).isFalse();
     }
 
-    private static long countAdmittedRounds(ProbeBackoff backoff, long nowNanos) {
-        return IntStream.range(0, ProbeBackoff.SAMPLE_PERIOD)
-                .filter(_ -> backoff.admitsRound(nowNanos))
-                .count();
+    @Test
+    void separateBurstsOfFailuresSuspendNothing() {
+        for (long nowNanos = 0; nowNanos < 10 * MIN_FAILURE_NANOS; nowNanos += MIN_FAILURE_NANOS) {
+            recordWindow(1, nowNanos);
+            recordWindow(100, nowNanos);
+
+            assertThat(backoff.isSuspended(nowNanos)).isFalse();
+        }
+    }
+
+    @Test
+    void aNewLeaderEndsTheSuspension() {
+        recordWindow(1, 0);
+        recordWindow(1, MIN_FAILURE_NANOS);
+        assertThat(backoff.isSuspended(MIN_FAILURE_NANOS)).isTrue();
+
+        backoff.recordNewLeader(MIN_FAILURE_NANOS);
+        recordWindow(1, MIN_FAILURE_NANOS);
+
+        assertThat(backoff.isSuspended(MIN_FAILURE_NANOS)).isFalse();
     }
 
     @Test
     void theSuspensionDoublesUpToALimitWhileTheFailuresLast() {
-        ProbeBackoff backoff = new ProbeBackoff(0);
         long nowNanos = 0;
 
-        for (int window = 0; window < 10; window++) {
-            for (int index = 0; index < ProbeBackoff.WINDOW_SIZE; index++) {
-                backoff.recordResult(/* confirmed= */ false, /* isNetworkSlow= */ false, nowNanos);
-            }
-            nowNanos += Math.min(ProbeBackoff.MIN_SUSPENSION_NANOS << window, ProbeBackoff.MAX_SUSPENSION_NANOS);
+        for (int suspension = 0; suspension < 10; suspension++) {
+            recordWindow(1, nowNanos);
+            nowNanos += MIN_FAILURE_NANOS;
+            recordWindow(1, nowNanos);
+            nowNanos += Math.min(MIN_SUSPENSION_NANOS << suspension, MAX_SUSPENSION_NANOS);
 
             assertThat(backoff.isSuspended(nowNanos - 1)).isTrue();
             assertThat(backoff.isSuspended(nowNanos)).isFalse();
