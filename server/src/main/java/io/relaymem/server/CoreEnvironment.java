@@ -47,6 +47,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
     private final WorkerPool housekeepingThread;
     private final WorkerPool snapshotThread;
     private final WorkerPool allocationThread;
+    private final BufferPreallocator logBuffers;
     private final List<WorkerPool> applyThreads;
     private final ScheduledExecutorService witnessTimer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("witness").daemon().factory());
@@ -64,6 +65,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
         housekeepingThread = new WorkerPool("housekeeping", 1, fatalErrorHandler);
         snapshotThread = new WorkerPool("snapshot", 1, fatalErrorHandler);
         allocationThread = new WorkerPool("allocation", 1, fatalErrorHandler);
+        logBuffers = new BufferPreallocator(LogLimits.DEFAULT.chunkBytes(), allocationThread);
     }
 
     NodeCore openCore(NodeConfig config, IoLoop replicaLoop, Transport transport) {
@@ -78,7 +80,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                         random,
                         transport,
                         new LocalDisk(),
-                        new BufferPreallocator(LogLimits.DEFAULT.chunkBytes(), allocationThread),
+                        logBuffers,
                         executors,
                         ApplyThreads.of(applyThreads),
                         this,
@@ -105,6 +107,11 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                 && snapshotThread.stop()
                 && housekeepingThread.stop()
                 && allocationThread.stop();
+    }
+
+    /** Requires that {@link #stop} has succeeded, and that the core is closed. */
+    void freeLogBuffers() {
+        logBuffers.close();
     }
 
     @Override

@@ -212,6 +212,7 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
         // Freeing the engine's memory under a thread that still runs would crash the JVM.
         if (loaded != null && storageStopped && readersStopped && exportStopped) {
             loaded.close();
+            environment.freeLogBuffers();
         }
     }
 
