@@ -11,7 +11,18 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from relaymem import AsyncClient, Client, Forget, Memory, Remember, RequestError, Update, _node, generate_request_id
+from relaymem import (
+    AsyncClient,
+    Client,
+    Forget,
+    Memory,
+    Refresh,
+    Remember,
+    RequestError,
+    Update,
+    _node,
+    generate_request_id,
+)
 from scripted_cluster import wait_until
 
 
@@ -271,6 +282,18 @@ def test_metadata_patch_is_merged_in_a_write_and_in_a_batch(client, namespace):
     client.write_batch(namespace, [Update("m1", metadata_patch={"nested": {"b": 2}})])
 
     assert client.get(namespace, "m1").metadata == {"kept": 1, "nested": {"a": 1, "b": 2}}
+
+
+def test_refresh_sets_the_ttl_and_keeps_the_version(client, namespace):
+    version = client.remember(namespace, "m1", "kept", updated_at_ms=10**12).index
+
+    client.refresh(namespace, "m1", ttl_ms=600_000, if_version=version)
+    first = client.get(namespace, "m1", with_all_fields=True)
+    client.write_batch(namespace, [Refresh("m1", ttl_ms=900_000, if_version=version)])
+    second = client.get(namespace, "m1", with_all_fields=True)
+
+    assert (second.text, second.version, second.updated_at_ms) == ("kept", version, 10**12)
+    assert second.expires_at_ms - first.expires_at_ms > 299_000
 
 
 def test_prefix_recalls_merge_the_namespaces_of_all_clusters(client, address, namespace):

@@ -56,6 +56,11 @@ export class Client {
     return this.#sendWrite("update", request);
   }
 
+  /** Sets the TTL and keeps the version and `updated_at_ms`, or fails with `NOT_FOUND`. */
+  refresh(request: Request<"RefreshRequest">): Promise<WriteResult> {
+    return this.#sendWrite("refresh", request);
+  }
+
   /** Deletes a memory. The result's `count` is 0 if it was absent. */
   forget(request: Request<"ForgetRequest">): Promise<WriteResult> {
     return this.#sendWrite("forget", request);

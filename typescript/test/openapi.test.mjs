@@ -32,6 +32,8 @@ const SAMPLES = {
   operations: [
     [{ op: "remember", id: "b", text: "", vector }],
     [{ op: "update", id: "b", tags: [] }],
+    [{ op: "refresh", id: "b", ttl_ms: 600_000 }],
+    [{ op: "refresh", id: "b" }],
     [{ op: "forget", id: "b", text: "" }],
     [{ op: "remember", id: "b" }],
     [{ op: "other", id: "b" }],

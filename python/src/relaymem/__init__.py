@@ -1,7 +1,7 @@
 """Client for relaymem, a replicated memory database for assistant agents."""
 
 from ._bulk import BulkWriteError
-from ._changes import Change, Forget, Metadata, Remember, Tags, Update, Vector
+from ._changes import Change, Forget, Metadata, Refresh, Remember, Tags, Update, Vector
 from ._client import AsyncClient, Client
 from ._errors import ErrorCode, RequestError
 from ._filters import Filter, Range, TagFilter
@@ -24,6 +24,7 @@ __all__ = [
     "Quota",
     "Range",
     "Recall",
+    "Refresh",
     "Remember",
     "RequestError",
     "TagFilter",

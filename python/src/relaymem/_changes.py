@@ -81,6 +81,16 @@ class Update(_Content):
 
 
 @dataclass(frozen=True)
+class Refresh:
+    """Sets the TTL of an existing memory, and keeps its version and `updated_at_ms`."""
+
+    id: str
+    _: KW_ONLY
+    ttl_ms: int
+    if_version: int | None = None
+
+
+@dataclass(frozen=True)
 class Forget:
     """Deletes a memory."""
 
@@ -89,7 +99,7 @@ class Forget:
     if_version: int | None = None
 
 
-Change: TypeAlias = Remember | Update | Forget
+Change: TypeAlias = Remember | Update | Refresh | Forget
 
 
 def is_numeric_array(value: Any) -> bool:

@@ -108,6 +108,7 @@ class Client(BaseClient):
 
     remember = _create_blocking_method(_operations.remember)
     update = _create_blocking_method(_operations.update)
+    refresh = _create_blocking_method(_operations.refresh)
     forget = _create_blocking_method(_operations.forget)
     forget_all = _create_blocking_method(_operations.forget_all)
     forget_matching = _create_blocking_method(_operations.forget_matching)
@@ -153,6 +154,7 @@ class AsyncClient(BaseClient):
 
     remember = _create_async_method(_operations.remember)
     update = _create_async_method(_operations.update)
+    refresh = _create_async_method(_operations.refresh)
     forget = _create_async_method(_operations.forget)
     forget_all = _create_async_method(_operations.forget_all)
     forget_matching = _create_async_method(_operations.forget_matching)

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from typing import Literal
 
-from ._changes import Change, Forget, Metadata, Tags, Update, Vector
+from ._changes import Change, Forget, Metadata, Refresh, Tags, Update, Vector
 from ._encoding import Arguments, encode_batch, encode_change, encode_options
 from ._errors import ErrorCode, RequestError
 from ._filters import Filter
@@ -77,6 +77,13 @@ def update(
         updated_at_ms=updated_at_ms,
     )
     return _write_change(namespace, change, request_id)
+
+
+def refresh(
+    namespace: str, id: str, *, ttl_ms: int, if_version: int | None = None, request_id: str | None = None
+) -> Plan[WriteResult]:
+    """Set the TTL and keep the version and `updated_at_ms`, or fail with `NOT_FOUND`."""
+    return _write_change(namespace, Refresh(id, ttl_ms=ttl_ms, if_version=if_version), request_id)
 
 
 def forget(

@@ -141,10 +141,14 @@ def test_refresh_of_several_items_skips_one_that_has_changed(store, client, pref
     executor = vars(client)["_executor"]
     records = [executor.run_plan(get_item(name, key)) for key in "abc"]
     store.put(NAMESPACE, "b", {}, ttl=None)
+    before = [client.get(name, key, with_all_fields=True) for key in "ac"]
+    time.sleep(0.005)
 
     executor.run_plan(refresh_ttls(records))
 
-    assert [client.get(name, record.key).version > record.version for record in records] == [True] * 3
+    after = [client.get(name, key, with_all_fields=True) for key in "ac"]
+    assert [new.expires_at_ms > old.expires_at_ms for old, new in zip(before, after, strict=True)] == [True] * 2
+    assert [memory.version for memory in after] == [memory.version for memory in before]
     assert client.get(name, "b", with_all_fields=True).expires_at_ms is None
 
 

@@ -6,7 +6,7 @@
 | vector | That of the `i`th indexed text |
 | text | The `i`th chunk of the JSON of a value that is too large for the metadata |
 | metadata | `value` unless it is too large; `key` unless it is the id; `ttl_ms`; `record_count` if above 1 |
-| tags | `part` if `i` is positive; `large`; after a TTL refresh `order:VERSION`, the version that the put gave it |
+| tags | `part` if `i` is positive; `large` |
 """
 
 import hashlib
@@ -18,7 +18,7 @@ from typing import Any
 
 from langgraph.store.base import PutOp
 
-from .._changes import Change, Forget, Remember, Update, Vector
+from .._changes import Change, Forget, Refresh, Remember, Vector
 from .._encoding import format_json
 from .._errors import ErrorCode, RequestError
 from .._operations import write_batch
@@ -28,7 +28,6 @@ from .._results import decode_metadata
 PART_TAG = "part"
 LARGE_TAG = "large"
 
-_ORDER_TAG_PREFIX = "order:"
 _MAX_ID_BYTES = 256
 _MAX_METADATA_BYTES = 16 << 10
 _CHUNK_BYTES = 64 << 10
@@ -43,17 +42,14 @@ class Record:
     def __init__(self, name: str, row: list[Any]) -> None:
         record_id, self.version, self._chunk, tags, metadata, score, self._vector, *times = row
         self.created_at_ms, self.updated_at_ms, _ = times
-        self._tags: list[str] = [tag.decode() for tag in tags]
         fields = decode_metadata(metadata.decode())
         self.name = name
         self.score: float | None = score and float(score)
         self.key: str = fields.get("key", record_id.decode())
         self.value: dict[str, Any] | None = fields.get("value")
-        self.is_part = PART_TAG in self._tags
+        self.is_part = PART_TAG.encode() in tags
         self._ttl_ms: int | None = fields.get("ttl_ms")
         self._record_count: int = fields.get("record_count", 1)
-        orders = [int(tag.removeprefix(_ORDER_TAG_PREFIX)) for tag in self._tags if tag.startswith(_ORDER_TAG_PREFIX)]
-        self.put_version: int = orders[0] if orders else self.version
 
     @property
     def created_at(self) -> datetime:
@@ -80,14 +76,12 @@ class Record:
             record.score = self.score
         return record
 
-    def list_refresh_changes(self) -> list[Update]:
-        """Return the updates that restart the TTL of the item of this record 0, if it has one and is unchanged."""
+    def list_refresh_changes(self) -> list[Refresh]:
+        """Return the changes that restart the TTL of the item of this record 0, if it has one and is unchanged."""
         if self._ttl_ms is None:
             return []
-        times: dict[str, Any] = {"ttl_ms": self._ttl_ms, "updated_at_ms": self.updated_at_ms}
-        tags = [*self._tags, f"{_ORDER_TAG_PREFIX}{self.version}"] if self.put_version == self.version else None
-        changes = [Update(_create_id(self.key, 0), tags=tags, if_version=self.version, **times)]
-        return changes + [Update(_create_id(self.key, index), **times) for index in range(1, self._record_count)]
+        record_ids = (_create_id(self.key, index) for index in range(self._record_count))
+        return [Refresh(record_id, ttl_ms=self._ttl_ms, if_version=self.version) for record_id in record_ids]
 
     def join_chunks(self) -> Plan[bool]:
         """Set `value` from the chunks of all records. Return False if the item has changed since this record 0."""
@@ -111,15 +105,15 @@ def get_item(name: str, key: str) -> Plan[Record | None]:
 
 
 def refresh_ttls(records: list[Record]) -> Plan[None]:
-    """Restart the TTLs of the items, except those that a concurrent write has replaced or refreshed."""
-    items_by_name: dict[str, list[list[Update]]] = {}
+    """Restart the TTLs of the items, except those that a concurrent write has replaced."""
+    items_by_name: dict[str, list[list[Refresh]]] = {}
     for record in records:
         if changes := record.list_refresh_changes():
             items_by_name.setdefault(record.name, []).append(changes)
-    yield from gather_plans(_update_items(name, items) for name, items in items_by_name.items())
+    yield from gather_plans(_refresh_items(name, items) for name, items in items_by_name.items())
 
 
-def _update_items(name: str, items: list[list[Update]]) -> Plan[None]:
+def _refresh_items(name: str, items: list[list[Refresh]]) -> Plan[None]:
     """Try one batch for all items. One changed item fails it, and each then gets its own."""
     changes = [change for item in items for change in item]
     if len(changes) <= _MAX_BATCH_LENGTH:
@@ -130,7 +124,7 @@ def _update_items(name: str, items: list[list[Update]]) -> Plan[None]:
             if error.code not in (ErrorCode.VERSION_MISMATCH, ErrorCode.NOT_FOUND):
                 raise
     if len(items) > 1:
-        yield from gather_plans(_update_items(name, [item]) for item in items)
+        yield from gather_plans(_refresh_items(name, [item]) for item in items)
 
 
 def put_item(name: str, operation: PutOp, vectors: list[Vector]) -> Plan[None]:

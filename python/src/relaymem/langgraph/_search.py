@@ -34,8 +34,7 @@ class ItemSearch:
 
     def find_records(self, topology: Topology, prefix: str, vector_count: int) -> Plan[list[Record]]:
         """Return one record of each item, best first. An item has about `vector_count` vectors."""
-        # One more row usually shows that no later one has the time of the last result.
-        limit = self._count + 1 if self._vector is None else self._count * vector_count
+        limit = self._count if self._vector is None else self._count * vector_count
         where = self._where
         best: list[Record] = []
         while True:
@@ -53,12 +52,10 @@ class ItemSearch:
                 return (yield from self._scan_namespaces(NamespaceListing(topology, prefix)))
 
     def _is_final(self, best: list[Record], last: Record) -> bool:
-        """A node breaks ties of the time by `version`, which a TTL refresh has raised above `put_version`."""
-        bound = (last.updated_at_ms, last.version) if self._vector is None else self._get_rank(last)
-        return len(best) == self._count and self._get_rank(best[-1]) >= bound
+        return len(best) == self._count and self._get_rank(best[-1]) >= self._get_rank(last)
 
     def _get_rank(self, record: Record) -> tuple[float, ...]:
-        return (record.updated_at_ms, record.put_version) if self._vector is None else (record.score or 0.0,)
+        return (record.updated_at_ms, record.version) if self._vector is None else (record.score or 0.0,)
 
     def _merge_records(self, best: list[Record], records: list[Record]) -> Plan[list[Record]]:
         matches: Iterable[Record] = records

@@ -75,6 +75,9 @@ public sealed interface Operation {
         }
     }
 
+    /** Sets the time to live of an existing memory, and keeps its version and its update time. */
+    record Refresh(byte[] id, long ttlMs, long ifVersion) implements Operation {}
+
     /** Deletes one memory. */
     record Forget(byte[] id, long ifVersion) implements Operation {}
 

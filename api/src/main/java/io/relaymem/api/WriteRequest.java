@@ -11,6 +11,9 @@ public record WriteRequest(byte[] namespace, byte[] requestId, List<Operation> o
             if (operations.get(i) instanceof Operation.Update update && update.isMetadataPatch()) {
                 return "metadata_patch";
             }
+            if (operations.get(i) instanceof Operation.Refresh) {
+                return "refresh";
+            }
             if (operations.get(i) instanceof Operation.ForgetMatching(var filter) && filter.requiresClusterVersion2()) {
                 return "a forget-all by id, and, or, not, ne, in, nin, contains or exists";
             }

@@ -95,6 +95,19 @@ class DataCommandTest {
     }
 
     @Test
+    void javaClientRefreshesAloneAndInABatch() {
+        long version = client.write("refresh", Change.remember("m", "t")).index();
+        Change refresh = Change.refresh("m", Duration.ofHours(1)).ifVersion(version);
+
+        assertThat(client.write("refresh", refresh).count()).isEqualTo(1);
+        assertThat(client.write("refresh", refresh, Change.forget("other")).count())
+                .isEqualTo(1);
+
+        assertThat(client.get("refresh", "m").orElseThrow().version()).isEqualTo(version);
+        client.write("refresh", Change.forgetAll());
+    }
+
+    @Test
     void remembersRecallsAndForgets() {
         runSuccessfully(
                 "remember", "basic", "m1", CONTROL_TEXT, "--tag=a", "--metadata={\"n\":2}", "--vector=[1, 0, 0]");

@@ -28,6 +28,7 @@ public final class Change {
     private enum Kind {
         REMEMBER,
         UPDATE,
+        REFRESH,
         FORGET,
         FORGET_ALL
     }
@@ -84,6 +85,13 @@ public final class Change {
     /** Replaces only the fields that are then set, and fails with {@code NOT_FOUND} if the memory is absent. */
     public static Change update(String id) {
         return new Change(Kind.UPDATE, id);
+    }
+
+    /** Sets the TTL and keeps the version and the update time. It fails with {@code NOT_FOUND} if the memory is absent. */
+    public static Change refresh(String id, Duration ttl) {
+        Change change = new Change(Kind.REFRESH, id);
+        change.ttlMs = toTtlMs(ttl);
+        return change;
     }
 
     public static Change forget(String id) {
@@ -157,9 +165,8 @@ public final class Change {
 
     public Change withTtl(Duration ttl) {
         requireContent("ttl");
-        Arguments.requireValid(ttl.toMillis() > 0, "ttl must be at least 1 ms, got " + ttl);
         Change copy = new Change(this);
-        copy.ttlMs = ttl.toMillis();
+        copy.ttlMs = toTtlMs(ttl);
         return copy;
     }
 
@@ -196,6 +203,11 @@ public final class Change {
         return copy;
     }
 
+    private static long toTtlMs(Duration ttl) {
+        Arguments.requireValid(ttl.toMillis() > 0, "ttl must be at least 1 ms, got " + ttl);
+        return ttl.toMillis();
+    }
+
     private static long toTimeMs(String field, Instant time) {
         Instant maxTime = Instant.ofEpochMilli(Limits.MAX_TIME_MS);
         Arguments.requireValid(
@@ -226,6 +238,7 @@ public final class Change {
                         times);
             case UPDATE ->
                 new Operation.Update(id, text, tags, vector, metadata, ttlMs, expectedVersion, times, isMetadataPatch);
+            case REFRESH -> new Operation.Refresh(id, ttlMs, expectedVersion);
             case FORGET -> new Operation.Forget(id, expectedVersion);
             case FORGET_ALL -> filter == null ? new Operation.ForgetAll() : new Operation.ForgetMatching(filter);
         };

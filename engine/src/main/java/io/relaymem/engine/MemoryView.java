@@ -97,7 +97,7 @@ public final class MemoryView {
     }
 
     public long getVersion() {
-        return MemoryRecord.getVersion(record);
+        return MemoryRecord.getContentVersion(record);
     }
 
     public long getCreatedAtMs() {

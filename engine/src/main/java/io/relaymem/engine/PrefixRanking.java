@@ -45,7 +45,7 @@ final class PrefixRanking implements AutoCloseable {
             Comparator.comparingDouble(Entry::score).reversed().thenComparing(BY_NAME);
     private static final Comparator<Entry> BY_TIME = Comparator.<Entry>comparingLong(
                     entry -> MemoryRecord.getUpdatedAtMs(entry.record()))
-            .thenComparingLong(entry -> MemoryRecord.getVersion(entry.record()))
+            .thenComparingLong(entry -> MemoryRecord.getContentVersion(entry.record()))
             .reversed()
             .thenComparing(BY_NAME);
 

@@ -55,8 +55,9 @@ final class Transaction {
             this.idHash = idHash;
             this.storedRecord = storedRecord;
             if (storedRecord != NULL) {
-                version = MemoryRecord.getVersion(storedRecord);
+                version = MemoryRecord.getContentVersion(storedRecord);
                 createdAtMs = MemoryRecord.getCreatedAtMs(storedRecord);
+                updatedAtMs = MemoryRecord.getUpdatedAtMs(storedRecord);
                 expiresAtMs = MemoryRecord.getExpiresAtMs(storedRecord);
             }
         }
@@ -66,6 +67,13 @@ final class Transaction {
                 updates = new ArrayList<>();
             }
             updates.add(update);
+        }
+
+        /** Makes a present memory a changed one. */
+        void stageStoredBody() {
+            if (body == null) {
+                body = MemoryRecord.getBody(storedRecord);
+            }
         }
 
         void markAbsent() {
@@ -195,13 +203,18 @@ final class Transaction {
         StagedMemory memory = isFirst
                 ? stageMemory(0, prepared.getId(), prepared.getIdHash())
                 : findOrStageMemory(MemoryBody.decodeId(mutation.body()));
-        if (mutation.kind() == Mutation.Kind.UPDATE && memory.version == 0) {
+        boolean isRefresh = mutation.kind() == Mutation.Kind.REFRESH;
+        if ((isRefresh || mutation.kind() == Mutation.Kind.UPDATE) && memory.version == 0) {
             return WriteStatus.NOT_FOUND;
         }
         if (mutation.hasCondition() && mutation.ifVersion() != memory.version) {
             return WriteStatus.VERSION_MISMATCH;
         }
-        if (mutation.hasMetadataPatch()) {
+        if (isRefresh) {
+            memory.stageStoredBody();
+            memory.expiresAtMs = computeExpiryMs(mutation);
+            count++;
+        } else if (mutation.hasMetadataPatch()) {
             byte[] metadata =
                     MetadataPatch.applyPatch(memory.findMetadata(), MemoryBody.decodeMetadata(mutation.body()));
             if (metadata.length > Limits.MAX_METADATA_BYTES) {
@@ -244,9 +257,7 @@ final class Transaction {
 
     private void stageContent(StagedMemory memory, Mutation mutation) {
         if (mutation.kind() == Mutation.Kind.UPDATE) {
-            if (memory.body == null) {
-                memory.body = MemoryRecord.getBody(memory.storedRecord);
-            }
+            memory.stageStoredBody();
             if (mutation.fieldMask() != 0) {
                 memory.addUpdate(mutation);
             }
@@ -262,10 +273,14 @@ final class Transaction {
         }
     }
 
+    private long computeExpiryMs(Mutation mutation) {
+        return timestampMs + Math.min(mutation.ttlMs(), MemoryRecord.NO_EXPIRY - 1 - timestampMs);
+    }
+
     private void stageTimes(StagedMemory memory, Mutation mutation) {
         MemoryTimes given = mutation.times();
         if (mutation.hasTtl()) {
-            memory.expiresAtMs = timestampMs + Math.min(mutation.ttlMs(), MemoryRecord.NO_EXPIRY - 1 - timestampMs);
+            memory.expiresAtMs = computeExpiryMs(mutation);
         } else if (given.expiresAtMs() != MemoryTimes.NOT_GIVEN) {
             memory.expiresAtMs = given.expiresAtMs() - state.getWallOffset().getOffsetMs();
         }
@@ -332,6 +347,7 @@ final class Transaction {
                         memories.getRecordAllocator(),
                         mergedBody,
                         index,
+                        memory.version,
                         keepsVersionHistory(memory) ? memory.storedRecord : NULL,
                         memory.createdAtMs,
                         memory.updatedAtMs,

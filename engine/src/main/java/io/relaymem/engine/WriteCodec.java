@@ -88,18 +88,19 @@ public final class WriteCodec {
                         times,
                         MemoryBody.of(id, text, tags, vector, metadata).encode());
             }
+            case Operation.Refresh(var id, long ttlMs, long ifVersion) ->
+                createWithoutContent(Mutation.Kind.REFRESH, id, ttlMs, ifVersion);
             case Operation.Forget(var id, long ifVersion) ->
-                new Mutation(
-                        Mutation.Kind.FORGET,
-                        0,
-                        Operation.NO_TTL,
-                        ifVersion,
-                        MemoryTimes.NONE,
-                        MemoryBody.of(id, null, null, null, null).encode());
+                createWithoutContent(Mutation.Kind.FORGET, id, Operation.NO_TTL, ifVersion);
             case Operation.ForgetAll _ -> createForgetAll(Mutation.Kind.FORGET_ALL, new byte[0]);
             case Operation.ForgetMatching(var filter) ->
                 createForgetAll(Mutation.Kind.FORGET_MATCHING, FilterJson.encodeFilter(filter));
         };
+    }
+
+    private static Mutation createWithoutContent(Mutation.Kind kind, byte[] id, long ttlMs, long ifVersion) {
+        UnsafeBuffer body = MemoryBody.of(id, null, null, null, null).encode();
+        return new Mutation(kind, 0, ttlMs, ifVersion, MemoryTimes.NONE, body);
     }
 
     private static Mutation createForgetAll(Mutation.Kind kind, byte[] body) {

@@ -131,6 +131,7 @@ public enum WriteStatus {
                 + switch (request.operations().get(operationIndex)) {
                     case Operation.Remember remember -> describeCondition(remember.id(), remember.ifVersion());
                     case Operation.Update update -> describeCondition(update.id(), update.ifVersion());
+                    case Operation.Refresh refresh -> describeCondition(refresh.id(), refresh.ifVersion());
                     case Operation.Forget forget -> describeCondition(forget.id(), forget.ifVersion());
                     case Operation.ForgetAll _, Operation.ForgetMatching _ ->
                         throw new IllegalArgumentException("forget-all cannot fail with " + this);

@@ -29,6 +29,7 @@ final class ModelTest {
     private long capturedDigest;
     private int verifiedSnapshotCount;
     private boolean hasWords;
+    private boolean hasRefreshes;
 
     @AutoClose
     private EngineDriver driver;
@@ -58,6 +59,9 @@ final class ModelTest {
         if (hasWords) {
             generator.enableWords();
         }
+        if (hasRefreshes) {
+            generator.enableRefreshes();
+        }
         if (hasMassExpiry) {
             generator.enableMassExpiry();
         }
@@ -86,6 +90,20 @@ final class ModelTest {
             long seed, int namespaceCount, int idCount, long maxMemoryBytes, boolean hasMassExpiry) {
         hasWords = true;
         matchesReferenceEngine(seed, 4, namespaceCount, idCount, maxMemoryBytes, hasMassExpiry);
+    }
+
+    @ParameterizedTest(name = "seed {0}, {1} ids, max-memory {2}, mass expiry {3}, words {4}")
+    @CsvSource({
+        "31, 4, 100000000, false, false",
+        "32, 150, 100000000, true, false",
+        "33, 40, 100000000, false, true",
+        "34, 200, 40000, false, false"
+    })
+    void refreshesMatchReferenceEngine(
+            long seed, int idCount, long maxMemoryBytes, boolean hasMassExpiry, boolean hasKeywordSearches) {
+        hasRefreshes = true;
+        hasWords = hasKeywordSearches;
+        matchesReferenceEngine(seed, 4, 3, idCount, maxMemoryBytes, hasMassExpiry);
     }
 
     private void applyRandomEntry() {

@@ -34,10 +34,13 @@ final class PagingModelTest {
     private int rewrittenResultCount;
 
     @ParameterizedTest(name = "seed {0}, {1} ids, up to {2} writes between pages")
-    @CsvSource({"1, 10, 3, 500", "2, 30, 40, 100", "3, 300, 5, 40", "4, 2000, 4, 20"})
+    @CsvSource({"1, 10, 3, 500", "2, 30, 40, 100", "3, 300, 5, 40", "4, 2000, 4, 20", "5, 30, 40, 40"})
     void pagesHaveTheOrderOfTheFirstPage(long seed, int idCount, int maxWriteCount, int listCount) {
         random = new SplittableRandom(seed);
         generator = new RequestGenerator(random, OPTIONS.dimension(), 1, idCount);
+        if (seed == 5) {
+            generator.enableRefreshes();
+        }
         for (int i = 0; i < listCount; i++) {
             for (int count = 0; count < 30; count++) {
                 applyRandomWrite();
@@ -164,7 +167,7 @@ final class PagingModelTest {
                 writeCountById.keySet().retainAll(memories.keySet());
                 reference.getDeletedIds(driver.engine.getAppliedIndex()).forEach(writeCountById::remove);
                 for (String id : List.copyOf(writeCountById.keySet())) {
-                    if (memories.get(id).version() == driver.engine.getAppliedIndex()
+                    if (memories.get(id).writeIndex() == driver.engine.getAppliedIndex()
                             && writeCountById.merge(id, 1, Integer::sum) > VersionHistory.RECENT_VERSION_COUNT) {
                         frequentlyWrittenIds.add(id);
                     }

@@ -86,7 +86,7 @@ final class ReferenceEngine {
         List<StoredMemory> expired = getAllMemories().stream()
                 .filter(memory -> memory.expiresAtMs() <= timestampMs)
                 .sorted(Comparator.comparingLong(StoredMemory::expiresAtMs)
-                        .thenComparingLong(StoredMemory::version)
+                        .thenComparingLong(StoredMemory::writeIndex)
                         .thenComparing(StoredMemory::id, StoredMemory.BYTEWISE.reversed()))
                 .limit(options.maxExpiriesPerEntry())
                 .toList();
@@ -149,6 +149,8 @@ final class ReferenceEngine {
             case Operation.Remember remember -> checkVersion(memories.get(toText(remember.id())), remember.ifVersion());
             case Operation.Update update when !memories.containsKey(toText(update.id())) -> WriteStatus.NOT_FOUND;
             case Operation.Update update -> checkVersion(memories.get(toText(update.id())), update.ifVersion());
+            case Operation.Refresh refresh when !memories.containsKey(toText(refresh.id())) -> WriteStatus.NOT_FOUND;
+            case Operation.Refresh refresh -> checkVersion(memories.get(toText(refresh.id())), refresh.ifVersion());
             case Operation.Forget forget -> checkVersion(memories.get(toText(forget.id())), forget.ifVersion());
             case Operation.ForgetAll _, Operation.ForgetMatching _ -> WriteStatus.OK;
         };
@@ -176,7 +178,8 @@ final class ReferenceEngine {
                         : nowMs;
                 memories.put(
                         toText(id),
-                        new StoredMemory(toText(id), 0, "", List.of(), List.of(), "", createdAtMs, 0, Long.MAX_VALUE));
+                        new StoredMemory(
+                                toText(id), 0, 0, "", List.of(), List.of(), "", createdAtMs, 0, Long.MAX_VALUE));
                 return applyOperation(
                         memories,
                         new Operation.Update(id, text, tags, vector, metadata, ttlMs, ifVersion, times),
@@ -188,6 +191,11 @@ final class ReferenceEngine {
                 memories.compute(
                         toText(update.id()),
                         (_, stored) -> isExpired ? null : updateMemory(stored, update, index, nowMs));
+                return 1;
+            }
+            case Operation.Refresh refresh -> {
+                memories.compute(
+                        toText(refresh.id()), (_, stored) -> stored.withRefresh(index, nowMs + refresh.ttlMs()));
                 return 1;
             }
             case Operation.Forget forget -> memories.remove(toText(forget.id()));
@@ -202,6 +210,7 @@ final class ReferenceEngine {
     private static StoredMemory updateMemory(StoredMemory stored, Operation.Update update, long index, long nowMs) {
         return new StoredMemory(
                 stored.id(),
+                index,
                 index,
                 update.text() == null ? stored.text() : toText(update.text()),
                 update.tags() == null

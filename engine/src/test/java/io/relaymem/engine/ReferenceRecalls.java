@@ -106,7 +106,7 @@ final class ReferenceRecalls {
 
     static List<StoredMemory> listMemories(Map<String, StoredMemory> memories, List<byte[]> tags) {
         return filterByTags(memories, tags)
-                .sorted(Comparator.comparingLong(StoredMemory::version)
+                .sorted(Comparator.comparingLong(StoredMemory::writeIndex)
                         .reversed()
                         .thenComparing(StoredMemory::id, StoredMemory.BYTEWISE))
                 .toList();

@@ -27,6 +27,7 @@ final class RequestGenerator {
     private float[] previousVector;
     private boolean isMassExpiryEnabled;
     private boolean areWordsEnabled;
+    private boolean areRefreshesEnabled;
     private List<String> namespacesOfOnePartition;
 
     RequestGenerator(RandomGenerator random, int dimension, int namespaceCount, int idCount) {
@@ -44,6 +45,11 @@ final class RequestGenerator {
     /** Makes the texts of words, and most recalls keyword or hybrid searches. */
     void enableWords() {
         areWordsEnabled = true;
+    }
+
+    /** Makes half of the small writes' operations refreshes. */
+    void enableRefreshes() {
+        areRefreshesEnabled = true;
     }
 
     void useOnePartition() {
@@ -166,6 +172,9 @@ final class RequestGenerator {
             case 1, 2 -> memories.containsKey(id) ? memories.get(id).version() : 1;
             default -> Operation.ANY_VERSION;
         };
+        if (areRefreshesEnabled && random.nextBoolean()) {
+            return new Operation.Refresh(toBytes(id), random.nextInt(1, 2000), ifVersion);
+        }
         return switch (random.nextInt(4)) {
             case 0 -> new Operation.Forget(toBytes(id), ifVersion);
             case 1 -> nextUpdate(id, ifVersion);

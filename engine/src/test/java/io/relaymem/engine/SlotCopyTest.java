@@ -58,7 +58,7 @@ class SlotCopyTest {
     private long openSnapshotDigest;
 
     static IntStream listSeeds() {
-        return IntStream.rangeClosed(1, Integer.getInteger("slots.seeds", 12));
+        return IntStream.rangeClosed(1, Integer.getInteger("slots.seeds", 16));
     }
 
     @AfterEach
@@ -72,6 +72,9 @@ class SlotCopyTest {
     void copyUnderWritesEqualsTheSourceAndAnswersItsRetries(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
         RequestGenerator generator = new RequestGenerator(random, DIMENSION, seed % 2 == 0 ? 6 : 60, 40);
+        if (seed > 12) {
+            generator.enableRefreshes();
+        }
         if (seed % 3 == 0) {
             generator.enableMassExpiry();
         } else if (seed % 4 == 1) {

@@ -2,6 +2,7 @@ package io.relaymem.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.relaymem.engine.store.MemoryRecord;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
 record StoredMemory(
         String id,
         long version,
+        long writeIndex,
         String text,
         List<String> tags,
         List<Float> vector,
@@ -25,6 +27,7 @@ record StoredMemory(
         return new StoredMemory(
                 decodeText(view.getId()),
                 view.getVersion(),
+                MemoryRecord.getVersion(view.getRecord()),
                 decodeText(view.getText()),
                 IntStream.range(0, view.getTagCount())
                         .mapToObj(i -> decodeText(view.getTag(i)))
@@ -38,6 +41,11 @@ record StoredMemory(
 
     static List<Float> boxVector(float[] vector) {
         return IntStream.range(0, vector.length).mapToObj(i -> vector[i]).toList();
+    }
+
+    StoredMemory withRefresh(long index, long newExpiresAtMs) {
+        return new StoredMemory(
+                id, version, index, text, tags, vector, metadata, createdAtMs, updatedAtMs, newExpiresAtMs);
     }
 
     long getLogicalBytes() {

@@ -220,8 +220,10 @@ public final class JsonRequestParser {
         return switch (parser.getText()) {
             case "remember" -> RequestKind.REMEMBER;
             case "update" -> RequestKind.UPDATE;
+            case "refresh" -> RequestKind.REFRESH;
             case "forget" -> RequestKind.FORGET;
-            default -> throw RequestErrors.createMismatch("op", "remember, update or forget", reader.describeValue());
+            default ->
+                throw RequestErrors.createMismatch("op", "remember, update, refresh or forget", reader.describeValue());
         };
     }
 

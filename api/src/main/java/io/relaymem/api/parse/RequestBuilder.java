@@ -202,7 +202,7 @@ public final class RequestBuilder {
         checkFields(kind, kind.getRequiredMask());
         List<byte[]> requiredTags = Objects.requireNonNullElse(tags, List.of());
         return switch (kind) {
-            case REMEMBER, UPDATE, FORGET, FORGET_ALL ->
+            case REMEMBER, UPDATE, REFRESH, FORGET, FORGET_ALL ->
                 new WriteRequest(namespace, requestId, List.of(createOperation(kind)));
             case BATCH -> new WriteRequest(namespace, requestId, operations);
             case GET -> new RecallRequest.Get(namespace, id, minIndex, withVector);
@@ -276,6 +276,7 @@ public final class RequestBuilder {
                         ifVersion,
                         times,
                         (givenMask & Field.METADATA_PATCH.getMask()) != 0);
+            case REFRESH -> new Operation.Refresh(id, ttlMs, ifVersion);
             case FORGET -> new Operation.Forget(id, ifVersion);
             case FORGET_ALL -> createForgetAll();
             default -> throw new IllegalArgumentException(kind + " is not a single write operation");

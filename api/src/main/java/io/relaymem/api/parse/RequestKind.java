@@ -37,6 +37,7 @@ public enum RequestKind {
     UPDATE(
             combineMasks(NAMESPACE, REQUEST_ID, ID),
             combineMasks(TEXT, TAGS, VECTOR, METADATA, METADATA_PATCH, TTL_MS, IF_VERSION, UPDATED_AT_MS)),
+    REFRESH(combineMasks(NAMESPACE, REQUEST_ID, ID, TTL_MS), combineMasks(IF_VERSION)),
     FORGET(combineMasks(NAMESPACE, REQUEST_ID, ID), combineMasks(IF_VERSION)),
     FORGET_ALL(combineMasks(NAMESPACE, REQUEST_ID), combineMasks(TAGS, FILTER)),
     BATCH(combineMasks(NAMESPACE, REQUEST_ID, OPERATIONS), combineMasks()),

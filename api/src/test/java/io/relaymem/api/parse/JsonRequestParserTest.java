@@ -71,7 +71,7 @@ class JsonRequestParserTest {
             SEARCH   | {'namespace':'u','vector':[1,1],'k':0}     | k must be from 1 to 1000, got 0
             BATCH    | {'operations':[]}                          | operations must not be empty
             BATCH    | {'operations':[{'id':'m'}]}                | operations[0]: op is required
-            BATCH    | {'operations':[{'op':'forget-all'}]}       | op must be remember, update or forget
+            BATCH    | {'operations':[{'op':'forget-all'}]}       | op must be remember, update, refresh or forget
             BATCH    | {'operations':[{'operations':[]}]}         | unknown field 'operations'
             BATCH    | {'operations':[{'op':'forget','id':'m','namespace':'v'}]} | namespace is not allowed
             """)

@@ -112,7 +112,9 @@ class MixedBuildStateTest {
         update.putObject("metadata_patch").put("rank", 1);
         ObjectNode forget = JsonNodeFactory.instance.objectNode();
         forget.putObject("filter").putObject("not").put("id", "m1");
-        Map.of("update", update, "forget-all", forget).forEach((operation, request) -> {
+        ObjectNode refresh =
+                JsonNodeFactory.instance.objectNode().put("id", "m1").put("ttl_ms", 60_000);
+        Map.of("update", update, "forget-all", forget, "refresh", refresh).forEach((operation, request) -> {
             request.put("namespace", "u2").put("request_id", RequestIds.generateId());
             JsonNode reply = new MemoryRequests(cluster)
                     .sendOnce(UPGRADED_NODE, operation, request)

@@ -41,6 +41,8 @@ record OperationFields(
                     var times,
                     boolean isMetadataPatch) ->
                 new OperationFields(id, text, tags, vector, metadata, ttlMs, ifVersion, times, null, isMetadataPatch);
+            case Operation.Refresh(var id, long ttlMs, long ifVersion) ->
+                new OperationFields(id, null, null, null, null, ttlMs, ifVersion, MemoryTimes.NONE, null, false);
             case Operation.Forget(var id, long ifVersion) -> ofDeletion(id, ifVersion, null);
             case Operation.ForgetAll _ -> ofDeletion(null, Operation.ANY_VERSION, null);
             case Operation.ForgetMatching(var filter) -> ofDeletion(null, Operation.ANY_VERSION, filter);

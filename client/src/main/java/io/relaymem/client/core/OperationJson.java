@@ -23,6 +23,7 @@ public final class OperationJson {
         return switch (operation) {
             case Operation.Remember _ -> "remember";
             case Operation.Update _ -> "update";
+            case Operation.Refresh _ -> "refresh";
             case Operation.Forget _ -> "forget";
             case Operation.ForgetAll _, Operation.ForgetMatching _ -> "forget-all";
         };

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class RespEncoder {
     private static final byte[] REMEMBER = encodeAscii("MEM.REMEMBER");
     private static final byte[] UPDATE = encodeAscii("MEM.UPDATE");
+    private static final byte[] REFRESH = encodeAscii("MEM.REFRESH");
     private static final byte[] FORGET = encodeAscii("MEM.FORGET");
     private static final byte[] FORGET_ALL = encodeAscii("MEM.FORGETALL");
     private static final byte[] BATCH = encodeAscii("MEM.BATCH");
@@ -130,6 +131,7 @@ final class RespEncoder {
         return switch (operation) {
             case Operation.Remember _ -> REMEMBER;
             case Operation.Update _ -> UPDATE;
+            case Operation.Refresh _ -> REFRESH;
             case Operation.Forget _ -> FORGET;
             case Operation.ForgetAll _, Operation.ForgetMatching _ -> FORGET_ALL;
         };

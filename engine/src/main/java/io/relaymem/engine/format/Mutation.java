@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One operation of a {@link Command}.
  *
  * @param fieldMask the fields that an update replaces
- * @param body an encoded {@link MemoryBody}; for a forget it holds only the id, for a forget-all it is empty, and
+ * @param body an encoded {@link MemoryBody}; for a forget or a refresh it holds only the id, for a forget-all it is empty, and
  *     for {@link Kind#FORGET_MATCHING} it is the JSON of the filter
  */
 public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, MemoryTimes times, UnsafeBuffer body) {
@@ -47,7 +47,10 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
         UPDATE,
         FORGET,
         FORGET_ALL,
-        FORGET_MATCHING
+        FORGET_MATCHING,
+
+        /** From cluster version 2. */
+        REFRESH
     }
 
     /** Tests the header of the encoded mutation at {@code offset}. */
@@ -82,8 +85,9 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
         return (input.getByte(offset + FLAGS) & (HAS_TTL | HAS_TIMES)) != 0;
     }
 
+    /** A refresh also copies the stored record. */
     static boolean isUpdateAt(UnsafeBuffer input, int offset) {
-        return input.getByte(offset) == Kind.UPDATE.ordinal();
+        return input.getByte(offset) == Kind.UPDATE.ordinal() || input.getByte(offset) == Kind.REFRESH.ordinal();
     }
 
     static long readEncodedSize(UnsafeBuffer input, int offset) {
@@ -208,6 +212,9 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
             if (kind == Kind.FORGET_MATCHING) {
                 decodeFilter();
                 return true;
+            }
+            if (kind == Kind.REFRESH && (!hasTtl() || fieldMask != 0 || !times.isEmpty())) {
+                return false;
             }
             return kind == Kind.FORGET_ALL
                     || (MemoryBody.isWellFormed(body, dimension) && (!hasMetadataPatch() || hasWellFormedPatch()));

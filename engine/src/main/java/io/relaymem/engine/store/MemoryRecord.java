@@ -73,19 +73,22 @@ public final class MemoryRecord {
     /**
      * Allocates a record with one reference.
      *
+     * @param contentVersion equal to {@code version}, unless this is a refresh of {@code predecessor}
      * @param predecessor the record whose versions become the history, or null
      */
     public static long create(
             Allocator allocator,
             UnsafeBuffer body,
             long version,
+            long contentVersion,
             long predecessor,
             long createdAtMs,
             long updatedAtMs,
             long expiresAtMs) {
         boolean expires = expiresAtMs != NO_EXPIRY;
-        byte[] history =
-                predecessor == NULL ? VersionHistory.EMPTY : VersionHistory.encodeSuccessor(predecessor, version);
+        byte[] history = predecessor == NULL
+                ? VersionHistory.EMPTY
+                : VersionHistory.encodeSuccessor(predecessor, version, contentVersion);
         int historyOffset = BODY + body.capacity() + (expires ? Long.BYTES : 0);
         long record = allocator.allocate(historyOffset + history.length + getTrailerLength(body));
         putShort(record + REFERENCE_COUNT, 1);
@@ -129,9 +132,22 @@ public final class MemoryRecord {
         return new UnsafeBuffer(rest, 0, MemoryBody.decodeLength(rest));
     }
 
+    /** Returns the index of the record's write, by which pins, snapshots, slot copies and lists order it. */
     public static long getVersion(long record) {
         return getUnsigned48(record + VERSION)
                 | ((long) (getUnsignedByte(record + FLAGS) >>> FLAG_BITS) << LOW_VERSION_BITS);
+    }
+
+    /** Returns the version that clients see. It is below {@link #getVersion} if the last write was a refresh. */
+    public static long getContentVersion(long record) {
+        return getVersion(record) - getRefreshDistance(record);
+    }
+
+    /** Only a record that expires can have been refreshed, so the others need not load their history. */
+    private static long getRefreshDistance(long record) {
+        return (~getUnsignedByte(record + FLAGS) & (HAS_EXPIRY | HAS_HISTORY)) == 0
+                ? VersionHistory.getRefreshDistance(getExpiryEnd(record))
+                : 0;
     }
 
     public static long getCreatedAtMs(long record) {
@@ -407,7 +423,7 @@ public final class MemoryRecord {
     private static int computeReplyChecksum(long record, NativeChecksum checksum) {
         long image = getImageAddress(record);
         return checksum.computeChecksum(image, (int) (getVectorAddress(record) - image))
-                ^ Long.hashCode(getExpiresAtMs(record));
+                ^ Long.hashCode(getExpiresAtMs(record) ^ getRefreshDistance(record));
     }
 
     private static DamagedStateException createDamageError(long record) {

@@ -13,7 +13,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * <p>The encoding is the number of bytes that follow, then the differences between consecutive versions as unsigned
  * LEB128, from the record's own version downwards. Digests cover it, so {@link #selectRemovedIndex} is part of the log's
- * semantics.
+ * semantics. After a refresh, the first byte also has {@link #IS_REFRESHED}, and 8 more bytes hold the difference between the
+ * record's version and its {@link MemoryRecord#getContentVersion}.
  */
 public final class VersionHistory {
     /** {@link #findVersionAt} is exact for a memory that has had up to this many writes since the index. */
@@ -25,6 +26,7 @@ public final class VersionHistory {
     static final byte[] EMPTY = {};
 
     private static final int MAX_VERSION_COUNT = RECENT_VERSION_COUNT + 4;
+    private static final int IS_REFRESHED = 128;
     private static final int DIGIT_BITS = 7;
     private static final int CONTINUATION = 1 << DIGIT_BITS;
 
@@ -74,7 +76,7 @@ public final class VersionHistory {
     }
 
     /** Returns the history of the record with {@code version} that replaces {@code replacedRecord}. */
-    static byte[] encodeSuccessor(long replacedRecord, long version) {
+    static byte[] encodeSuccessor(long replacedRecord, long version, long contentVersion) {
         // An age is the distance below version. The array is in ascending order.
         long[] ages = new long[MAX_VERSION_COUNT + 1];
         int count = 0;
@@ -87,21 +89,36 @@ public final class VersionHistory {
             count--;
             System.arraycopy(ages, removedIndex + 1, ages, removedIndex, count - removedIndex);
         }
-        return encodeAges(ages, count);
+        return encodeAges(ages, count, version - contentVersion);
     }
 
     static int getEncodedLength(long history) {
-        return 1 + getUnsignedByte(history);
+        return decodeLength(getUnsignedByte(history));
+    }
+
+    /** Returns the record's version minus its {@link MemoryRecord#getContentVersion}. */
+    static long getRefreshDistance(long history) {
+        int header = getUnsignedByte(history);
+        return header < IS_REFRESHED ? 0 : getLong(history + getDifferencesEnd(header));
+    }
+
+    private static int decodeLength(int header) {
+        return getDifferencesEnd(header) + (header < IS_REFRESHED ? 0 : Long.BYTES);
+    }
+
+    private static int getDifferencesEnd(int header) {
+        return 1 + (header & ~IS_REFRESHED);
     }
 
     /** Returns whether the range from {@code start} to {@code end} is one history, which is then safe to decode. */
     static boolean isWellFormed(byte[] bytes, int start, int end) {
-        if (end - start < 2 || Byte.toUnsignedInt(bytes[start]) != end - start - 1) {
+        if (end - start < 2 || decodeLength(Byte.toUnsignedInt(bytes[start])) != end - start) {
             return false;
         }
+        int differencesEnd = start + getDifferencesEnd(Byte.toUnsignedInt(bytes[start]));
         int versionCount = 0;
         int continuedCount = 0;
-        for (int i = start + 1; i < end && continuedCount < Long.BYTES; i++) {
+        for (int i = start + 1; i < differencesEnd && continuedCount < Long.BYTES; i++) {
             continuedCount = (bytes[i] & CONTINUATION) == 0 ? 0 : continuedCount + 1;
             versionCount += continuedCount == 0 ? 1 : 0;
         }
@@ -125,8 +142,8 @@ public final class VersionHistory {
         return removedIndex;
     }
 
-    private static byte[] encodeAges(long[] ages, int count) {
-        byte[] bytes = new byte[1 + count * Long.BYTES];
+    private static byte[] encodeAges(long[] ages, int count, long refreshDistance) {
+        byte[] bytes = new byte[1 + (count + 1) * Long.BYTES];
         UnsafeBuffer output = new UnsafeBuffer(bytes);
         int length = 1;
         long previousAge = 0;
@@ -138,6 +155,11 @@ public final class VersionHistory {
             previousAge = ages[i];
         }
         bytes[0] = (byte) (length - 1);
+        if (refreshDistance != 0) {
+            bytes[0] |= (byte) IS_REFRESHED;
+            output.putLong(length, refreshDistance);
+            length += Long.BYTES;
+        }
         return Arrays.copyOf(bytes, length);
     }
 
@@ -150,7 +172,7 @@ public final class VersionHistory {
         Decoder(long record) {
             long history = MemoryRecord.getHistoryAddress(record);
             address = history + 1;
-            end = history == NULL ? address : history + getEncodedLength(history);
+            end = history == NULL ? address : history + getDifferencesEnd(getUnsignedByte(history));
             version = MemoryRecord.getVersion(record);
         }
 

@@ -68,7 +68,7 @@ final class RespMemoryEncoder {
         boolean hasNamespace = memory.getNamespace() != null;
         index = putText(array, index, hasNamespace ? NAMESPACE_HEADER : withVector ? FULL_HEADER : SHORT_HEADER);
         index = putBulk(array, index, MemoryRecord.getIdAddress(record), idLength);
-        index = putNumber(array, index, ':', MemoryRecord.getVersion(record));
+        index = putNumber(array, index, ':', MemoryRecord.getContentVersion(record));
         index = putBulk(array, index, text, textLength);
         index = putLength(array, index, '*', tagCount) - 2;
         for (long tag = firstTag; tag < text; ) {

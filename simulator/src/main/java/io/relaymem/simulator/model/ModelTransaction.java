@@ -28,6 +28,7 @@ record ModelTransaction(Map<String, Memory> memories, long index, long timestamp
         return switch (operation) {
             case Operation.Remember remember -> applyRemember(remember);
             case Operation.Update update -> applyUpdate(update);
+            case Operation.Refresh _ -> throw new IllegalArgumentException("the model has no refresh");
             case Operation.Forget forget ->
                 compareVersion(memories.remove(Memory.toText(forget.id())), forget.ifVersion());
             case Operation.ForgetMatching(var filter) -> {

@@ -3,7 +3,7 @@
 const BUCKET_LINE = /^relaymem_request_duration_seconds_bucket\{operation="([^"]+)",le="([^"]+)"\} (\S+)$/gm;
 const ERROR_LINE = /^relaymem_errors_total\{[^}]*\} (\S+)$/gm;
 const SUCCESS_LINE = /^relaymem_successful_requests_total\{operation="([^"]+)"\} (\S+)$/gm;
-const WRITE_OPERATIONS = new Set(["remember", "update", "forget", "forget-all", "batch"]);
+const WRITE_OPERATIONS = new Set(["remember", "update", "refresh", "forget", "forget-all", "batch"]);
 
 /** Returns, for recalls and for writes, a map from each upper bound in ms to its cumulative count. */
 export function parseHistograms(metricsText) {
