@@ -76,12 +76,12 @@ final class PendingRecall extends PendingRequest implements ReadSubmission, Reca
 
     @Override
     public void allow() {
-        session.scheduler.addCompletion(this);
+        completions.add(this);
     }
 
     @Override
     public void refuse(Refusal reason) {
         refusal = reason;
-        session.scheduler.addCompletion(this);
+        completions.add(this);
     }
 }

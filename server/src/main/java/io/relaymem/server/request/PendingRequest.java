@@ -36,6 +36,9 @@ abstract sealed class PendingRequest implements ClientSubmission permits Pending
     boolean started;
     boolean followsUnknownOutcome;
 
+    /** The replica's thread must not find it through the session and the scheduler, whose fields the loop writes all the time. */
+    final BatchQueue<PendingRequest> completions;
+
     private final long timeoutNanos;
     private final long initialCreditNanos;
     private long deadlineNanos;
@@ -43,6 +46,7 @@ abstract sealed class PendingRequest implements ClientSubmission permits Pending
     /** {@code contentBytes} estimates the heap of the parsed request and of its encoding. */
     PendingRequest(RequestContext context, int contentBytes) {
         session = context.session();
+        completions = session.scheduler.completions;
         kind = context.kind();
         format = context.format();
         accessCheck = context.accessCheck();

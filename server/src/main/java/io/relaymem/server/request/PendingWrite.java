@@ -68,7 +68,7 @@ final class PendingWrite extends PendingRequest implements WriteSubmission {
     @Override
     public void complete(WriteOutcome result) {
         outcome = result;
-        session.scheduler.addCompletion(this);
+        completions.add(this);
     }
 
     private static int countTags(WriteRequest request) {

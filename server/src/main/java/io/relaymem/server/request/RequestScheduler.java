@@ -37,13 +37,15 @@ public final class RequestScheduler {
     final RequestAdmission admission;
     final RecallScheduler recalls;
 
+    /** Only the replica's thread uses it. */
+    final BatchQueue<PendingRequest> completions;
+
     private final GatedRecalls gatedRecalls;
     private final LargeWriteThrottle largeWrites;
     private final ReplyBuffer replyBuffer = new ReplyBuffer();
     private final RequestCounters counters = new RequestCounters();
     private final ArrayDeque<PendingRequest> unblockedRequests = new ArrayDeque<>();
     private final BatchQueue<PendingRequest> submissions;
-    private final BatchQueue<PendingRequest> completions;
     private long nowNanos;
 
     public RequestScheduler(ReplicaPort replica, ClientBudget budget, RequestPorts ports) {
@@ -178,11 +180,6 @@ public final class RequestScheduler {
         return nowNanos;
     }
 
-    /** Runs on the replica's loop. */
-    void addCompletion(PendingRequest request) {
-        completions.add(request);
-    }
-
     void failRequest(PendingRequest request, RequestException error) {
         // The slot was sealed after the request's arrival.
         boolean isRedirected = error.getCode() == ErrorCode.WRONG_CLUSTER
@@ -289,14 +286,16 @@ public final class RequestScheduler {
 
     private void submitToReplica(List<PendingRequest> requests) {
         long submissionNanos = ports.clock().getAsLong();
+        // The loop writes this object's cache line all the time.
+        ReplicaPort target = replica;
         for (PendingRequest request : requests) {
             if (request.isTooLateForReplica(submissionNanos)) {
                 request.refuse(Refusal.OVERLOADED);
                 continue;
             }
             switch (request) {
-                case PendingRecall recall -> replica.submitRead(recall);
-                case PendingWrite write -> replica.submitWrite(write);
+                case PendingRecall recall -> target.submitRead(recall);
+                case PendingWrite write -> target.submitWrite(write);
             }
         }
     }
