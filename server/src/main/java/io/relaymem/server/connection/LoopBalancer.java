@@ -14,7 +14,15 @@ final class LoopBalancer {
     static final int NO_LOOP = -1;
 
     /** Above this load, queueing raises the tail latency. */
-    static final double MAX_LOAD = 0.6;
+    private static final double MAX_LOAD = 0.6;
+
+    /**
+     * A loop whose connections send one request at a time has short queues at a much higher load. Most of that load is wake-ups
+     * and system calls, which its connections share better the more it has.
+     */
+    private static final double MAX_SHORT_BURST_LOAD = 0.9;
+
+    private static final double MAX_PACKED_SHORT_BURST_LOAD = 1;
 
     /** Two loops are packed if the sum of their loads is below this. The result is lower, because wake-ups are shared. */
     private static final double MAX_PACKED_LOAD = 0.45;
@@ -34,12 +42,14 @@ final class LoopBalancer {
     private static final long MAX_LOAD_AGE_NANOS = 3 * WINDOW_NANOS;
 
     private final double[] loads;
+    private final boolean[] hasShortBursts;
     private final long[] measuredNanos;
     private final int firstSpreadIndex;
 
     /** If {@code isReplicaLoopDedicated}, loop 0 serves clients only while it is not busy. */
     LoopBalancer(int loopCount, boolean isReplicaLoopDedicated, long nowNanos) {
         loads = new double[loopCount];
+        hasShortBursts = new boolean[loopCount];
         measuredNanos = new long[loopCount];
         firstSpreadIndex = isReplicaLoopDedicated ? 1 : 0;
         for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
@@ -52,11 +62,19 @@ final class LoopBalancer {
         measuredNanos[loopIndex] = nowNanos;
     }
 
+    /** Records whether the requests that arrived together on one connection took the loop {@code loopIndex} little time. */
+    synchronized void recordBursts(int loopIndex, boolean areShort) {
+        hasShortBursts[loopIndex] = areShort && loopIndex > 0;
+    }
+
+    synchronized boolean isBusy(int loopIndex) {
+        return loads[loopIndex] > (hasShortBursts[loopIndex] ? MAX_SHORT_BURST_LOAD : MAX_LOAD);
+    }
+
     /** Returns the first loop that has room for all the load of {@code sourceIndex}, if it precedes that loop. */
     synchronized int findPackingTarget(int sourceIndex, long nowNanos) {
         for (int targetIndex = 0; targetIndex < sourceIndex; targetIndex++) {
-            double maxLoad = targetIndex < firstSpreadIndex ? MAX_PACKED_REPLICA_LOAD : MAX_PACKED_LOAD;
-            if (getLoad(targetIndex, nowNanos) + loads[sourceIndex] < maxLoad) {
+            if (getLoad(targetIndex, nowNanos) + loads[sourceIndex] < getMaxPackedLoad(sourceIndex, targetIndex)) {
                 return targetIndex;
             }
         }
@@ -95,6 +113,15 @@ final class LoopBalancer {
     synchronized void recordMove(int sourceIndex, int targetIndex, double connectionLoad, long nowNanos) {
         loads[sourceIndex] -= connectionLoad;
         recordLoad(targetIndex, getLoad(targetIndex, nowNanos) + connectionLoad, nowNanos);
+    }
+
+    private double getMaxPackedLoad(int sourceIndex, int targetIndex) {
+        if (targetIndex < firstSpreadIndex) {
+            return MAX_PACKED_REPLICA_LOAD;
+        }
+        return hasShortBursts[sourceIndex] && hasShortBursts[targetIndex]
+                ? MAX_PACKED_SHORT_BURST_LOAD
+                : MAX_PACKED_LOAD;
     }
 
     private double getLoad(int loopIndex, long nowNanos) {

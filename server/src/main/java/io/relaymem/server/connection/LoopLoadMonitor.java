@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the load of one loop and of its connections, and starts the moves that the {@link LoopBalancer} chooses. */
 public final class LoopLoadMonitor {
@@ -13,6 +14,9 @@ public final class LoopLoadMonitor {
 
     /** The assumed share of the clients in the load of the replica's loop. The next window corrects an error. */
     private static final double REPLICA_LOOP_CLIENT_SHARE = 0.6;
+
+    /** About three recalls with their system calls. A burst is the requests of one connection that one iteration reads. */
+    private static final long MAX_SHORT_BURST_NANOS = 60_000;
 
     private final LoopBalancer balancer;
     private final List<RequestProcessor> processors;
@@ -23,6 +27,8 @@ public final class LoopLoadMonitor {
 
     private long windowStartNanos;
     private long windowBusyNanos;
+    private int windowBurstCount;
+    private @Nullable ConnectionMove burstMove;
     private long packableSinceNanos;
 
     LoopLoadMonitor(LoopBalancer balancer, List<RequestProcessor> processors, int loopIndex, long nowNanos) {
@@ -47,6 +53,10 @@ public final class LoopLoadMonitor {
 
     /** Counts a data request or a probe of the connection of {@code move}. */
     void countRequest(ConnectionMove move) {
+        if (!move.equals(burstMove)) {
+            burstMove = move;
+            windowBurstCount++;
+        }
         if (move.windowRequestCount++ == 0) {
             activeMoves.add(move);
         }
@@ -66,12 +76,15 @@ public final class LoopLoadMonitor {
      */
     void recordIteration(long elapsedNanos, long nowNanos) {
         windowBusyNanos += elapsedNanos;
+        burstMove = null;
         if (nowNanos - windowStartNanos < LoopBalancer.WINDOW_NANOS) {
             return;
         }
         double load = (double) windowBusyNanos / (nowNanos - windowStartNanos);
         windowStartNanos = nowNanos;
+        balancer.recordBursts(loopIndex, windowBusyNanos < windowBurstCount * MAX_SHORT_BURST_NANOS);
         windowBusyNanos = 0;
+        windowBurstCount = 0;
         balancer.recordLoad(loopIndex, load, nowNanos);
 
         int packingIndex = balancer.findPackingTarget(loopIndex, nowNanos);
@@ -81,7 +94,7 @@ public final class LoopLoadMonitor {
         long requestCount =
                 activeMoves.stream().mapToLong(move -> move.windowRequestCount).sum();
         double loadPerRequest = load * (loopIndex == 0 ? REPLICA_LOOP_CLIENT_SHARE : 1) / Math.max(1, requestCount);
-        if (load > LoopBalancer.MAX_LOAD) {
+        if (balancer.isBusy(loopIndex)) {
             spreadConnections(loadPerRequest, load >= LoopBalancer.SATURATED_LOAD, nowNanos);
         } else if (nowNanos - packableSinceNanos >= PACKING_DELAY_NANOS) {
             packConnections(packingIndex, loadPerRequest, nowNanos);

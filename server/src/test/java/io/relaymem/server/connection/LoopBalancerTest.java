@@ -57,6 +57,24 @@ class LoopBalancerTest {
         assertThat(createBalancer(true, 0, 1, 0).selectSpreadTarget(1, 1, 0)).isEqualTo(NO_LOOP);
     }
 
+    @Test
+    void packsLoopsWithShortBurstsToAHigherLoad() {
+        LoopBalancer balancer = createBalancer(true, 0.5, 0.45, 0.45, 0.45);
+        balancer.recordBursts(2, true);
+        balancer.recordBursts(3, true);
+
+        assertThat(balancer.findPackingTarget(2, 0)).isEqualTo(NO_LOOP);
+        assertThat(balancer.findPackingTarget(3, 0)).isEqualTo(2);
+    }
+
+    @Test
+    void onlyAClientLoopWithShortBurstsHasRoomAtAHighLoad() {
+        LoopBalancer balancer = createBalancer(true, 0.8, 0.8, 0.95, 0.8);
+        IntStream.range(0, 3).forEach(loopIndex -> balancer.recordBursts(loopIndex, true));
+
+        assertThat(IntStream.range(0, 4).mapToObj(balancer::isBusy)).containsExactly(true, false, true, true);
+    }
+
     private static LoopBalancer createBalancer(boolean isReplicaLoopDedicated, double... loads) {
         LoopBalancer balancer = new LoopBalancer(loads.length, isReplicaLoopDedicated, 0);
         for (int loopIndex = 0; loopIndex < loads.length; loopIndex++) {
