@@ -171,7 +171,7 @@
   test: request.RecallGateTest#appliedIndexWakesTheLoop
   edits:
     - in: server.request.GatedRecalls
-      from: "return index >= awaitedIndex;"
+      from: "return maxAppliedIndex >= awaitedIndex;"
       to: "return false;"
 
 - name: leader_reports_no_leader

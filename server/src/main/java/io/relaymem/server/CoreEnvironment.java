@@ -68,7 +68,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
         logBuffers = new BufferPreallocator(LogLimits.DEFAULT.chunkBytes(), allocationThread);
     }
 
-    NodeCore openCore(NodeConfig config, IoLoop replicaLoop, Transport transport) {
+    NodeCore openCore(NodeConfig config, IoLoop replicaLoop, Transport transport, Runnable applyStepListener) {
         StorageExecutors executors = new StorageExecutors(replicaLoop, walThread, housekeepingThread, snapshotThread);
         // The incarnation comes from this generator, so its seed must not depend on the clock.
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -82,7 +82,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                         new LocalDisk(),
                         logBuffers,
                         executors,
-                        ApplyThreads.of(applyThreads),
+                        ApplyThreads.of(applyThreads, applyStepListener),
                         this,
                         this,
                         new StateMachineHook() {}));

@@ -243,7 +243,7 @@ public final class Node implements AutoCloseable {
 
     /** Reads the snapshot and the WAL on the calling thread, and then starts the replica. */
     public void loadData() {
-        host.loadData();
+        host.loadData(() -> processors.forEach(RequestProcessor::onApplyStep));
     }
 
     /** Transfers leadership, stops accepting clients and answers the admitted requests. It requires loaded data. */

@@ -31,6 +31,7 @@ import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.RestoreSourceFile;
 import io.relaymem.server.config.SettingsChange;
+import io.relaymem.server.core.ApplyThreads;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.health.MonitoredReplica;
 import io.relaymem.server.loop.IoLoop;
@@ -158,9 +159,9 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
         transport.start();
     }
 
-    /** Loads the node's data on the calling thread, and then passes the replica to its loop. */
-    void loadData() {
-        NodeCore opened = environment.openCore(config, loop, replicaTransport);
+    /** Loads the node's data on the calling thread, and then passes the replica to its loop. See {@link ApplyThreads#stepListener}. */
+    void loadData(Runnable applyStepListener) {
+        NodeCore opened = environment.openCore(config, loop, replicaTransport, applyStepListener);
         loop.execute(() -> {
             opened.getReplica().setAcceptsClients(acceptsClients);
             // Publishes the replica's first view before any other thread can ask for it.
@@ -317,6 +318,11 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
     @Override
     public MemoryEngine getEngine() {
         return Objects.requireNonNull(core).getEngine();
+    }
+
+    @Override
+    public boolean tryApplyEntries(int slot) {
+        return Objects.requireNonNull(core).tryApplyEntries(slot);
     }
 
     @Override

@@ -158,6 +158,11 @@ public final class RequestProcessor {
         scheduler.onApplied(index);
     }
 
+    /** See {@link RequestScheduler#onApplyStep}. */
+    public void onApplyStep() {
+        scheduler.onApplyStep();
+    }
+
     /**
      * Executes recalls for about {@code timeSliceNanos} and sends the replies. Returns the nanoseconds for which the loop
      * may then block, at most {@code maxWaitNanos}.
@@ -178,7 +183,8 @@ public final class RequestProcessor {
     /** The step of a loop that has no replica. Returns the nanoseconds for which the loop may then block. */
     public long runClientIteration() {
         flushSubmissions();
-        return processRequests(RECALL_TIME_SLICE_NANOS, Long.MAX_VALUE);
+        long waitNanos = processRequests(RECALL_TIME_SLICE_NANOS, Long.MAX_VALUE);
+        return waitNanos > 0 && scheduler.tryApplyAwaitedEntries() ? 0 : waitNanos;
     }
 
     /** Stops reading requests, and closes each connection once its admitted requests are answered. */

@@ -11,8 +11,14 @@ import java.util.concurrent.Executor;
  * @param stepBytes the budget of one step, see {@link MemoryEngine#runApplyStep}
  * @param stepsPerTask how many steps an executor's task runs before it lets the replica's thread collect their results
  * @param maxInlineBytes the pending size up to which the replica's thread applies for one time slice before it wakes them
+ * @param stepListener runs after each step of another thread than the replica's, on that thread
  */
-public record ApplyThreads(List<? extends Executor> executors, int stepBytes, int stepsPerTask, int maxInlineBytes) {
+public record ApplyThreads(
+        List<? extends Executor> executors,
+        int stepBytes,
+        int stepsPerTask,
+        int maxInlineBytes,
+        Runnable stepListener) {
     /**
      * About 50 writes, or 0.15 ms. Handing off less costs more CPU than it saves, and applying more delays the barriers and
      * reports of recalls (journal/apply-in-runs.md).
@@ -22,9 +28,10 @@ public record ApplyThreads(List<? extends Executor> executors, int stepBytes, in
     /** About 0.5 ms. Each task wakes the replica's thread, and one that leaves work wakes another apply thread. */
     private static final int DEFAULT_STEPS_PER_TASK = 4;
 
-    public static final ApplyThreads NONE = of(List.of());
+    public static final ApplyThreads NONE = of(List.of(), () -> {});
 
-    public static ApplyThreads of(List<? extends Executor> executors) {
-        return new ApplyThreads(executors, MemoryEngine.STEP_BYTES, DEFAULT_STEPS_PER_TASK, DEFAULT_MAX_INLINE_BYTES);
+    public static ApplyThreads of(List<? extends Executor> executors, Runnable stepListener) {
+        return new ApplyThreads(
+                executors, MemoryEngine.STEP_BYTES, DEFAULT_STEPS_PER_TASK, DEFAULT_MAX_INLINE_BYTES, stepListener);
     }
 }

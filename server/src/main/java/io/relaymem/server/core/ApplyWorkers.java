@@ -14,14 +14,19 @@ final class ApplyWorkers {
     /** Under load, something expires in every millisecond, and a wake-up costs more than freeing it. The writes free most. */
     private static final long GARBAGE_INTERVAL_NANOS = 20_000_000;
 
+    /** A batch is one step whatever its size, so a larger command could block a client loop for milliseconds. */
+    static final int MAX_CALLER_COMMAND_BYTES = 8 << 10;
+
     private final MemoryEngine engine;
     private final Clock clock;
     private final int stepBytes;
     private final int stepsPerTask;
+    private final Runnable stepListener;
     private final Executor replicaExecutor;
     private final List<Worker> workers;
     private final AtomicBoolean isPollRequested = new AtomicBoolean();
     private long nextGarbageNanos;
+    private volatile long lastLargeWriteIndex;
 
     ApplyWorkers(MemoryEngine engine, Clock clock, ApplyThreads threads, Executor replicaExecutor) {
         this.engine = engine;
@@ -29,6 +34,7 @@ final class ApplyWorkers {
         this.nextGarbageNanos = clock.getMonotonicNanos();
         this.stepBytes = threads.stepBytes();
         this.stepsPerTask = threads.stepsPerTask();
+        this.stepListener = threads.stepListener();
         this.replicaExecutor = replicaExecutor;
         this.workers = IntStream.range(0, threads.executors().size())
                 .mapToObj(index -> new Worker(threads.executors().get(index), new SplittableRandom(index)))
@@ -46,6 +52,35 @@ final class ApplyWorkers {
             nextGarbageNanos = clock.getMonotonicNanos() + GARBAGE_INTERVAL_NANOS;
             var _ = workers.getFirst().tryStart();
         }
+    }
+
+    /** Runs on the replica's thread, before it submits a command of {@code byteCount}. */
+    void recordWrite(long index, int byteCount) {
+        if (byteCount > MAX_CALLER_COMMAND_BYTES) {
+            lastLargeWriteIndex = index;
+        }
+    }
+
+    /** Runs one step on the calling thread, which may be any, unless a large write is pending. Returns whether it did. */
+    boolean runStepOnCaller(int firstPartition) {
+        if (engine.getAppliedIndex() < lastLargeWriteIndex || !runStep(firstPartition)) {
+            return false;
+        }
+        // A worker that found the remaining partitions taken has stopped, and the caller need not return.
+        if (engine.countRunnablePartitions() == 0) {
+            requestPoll();
+        } else if (areAllIdle()) {
+            startIdleWorker();
+        }
+        return true;
+    }
+
+    private boolean runStep(int firstPartition) {
+        boolean hasApplied = engine.runApplyStep(firstPartition, stepBytes);
+        if (hasApplied) {
+            stepListener.run();
+        }
+        return hasApplied;
     }
 
     boolean areAllIdle() {
@@ -118,7 +153,7 @@ final class ApplyWorkers {
         private boolean runSteps() {
             int firstPartition = random.nextInt(EngineState.PARTITION_COUNT);
             int stepCount = 0;
-            while (stepCount < stepsPerTask && engine.runApplyStep(firstPartition, stepBytes)) {
+            while (stepCount < stepsPerTask && runStep(firstPartition)) {
                 stepCount++;
             }
             return stepCount > 0;

@@ -64,6 +64,9 @@ public final class EngineStateMachine implements StateMachine {
             throw MetadataCodec.createVersionException(
                     buffer.get(offset), Command.FORMAT_VERSION, "the command at index " + index);
         }
+        if (workers != null) {
+            workers.recordWrite(index, length);
+        }
         Consumer<ApplyResult> engineCallback = callback == null ? null : new ResultAdapter(callback);
         engine.submitWrite(epoch, index, timestampMs, buffer, offset, length, engineCallback);
     }
@@ -216,6 +219,11 @@ public final class EngineStateMachine implements StateMachine {
     @Override
     public long getDigest() {
         return engine.getDigest();
+    }
+
+    /** See {@link NodeCore#tryApplyEntries}. */
+    boolean tryApplyEntries(int slot) {
+        return workers != null && workers.runStepOnCaller(EngineState.getPartition(slot));
     }
 
     /** Returns whether entries remain. The slice ends early if only long ones do, so that recalls run between their steps. */

@@ -17,6 +17,7 @@ import io.relaymem.storage.snapshot.SnapshotContent;
 public final class NodeCore implements AutoCloseable {
     private final NodeStorage storage;
     private final MemoryEngine engine;
+    private final EngineStateMachine engineStateMachine;
     private final Replica replica;
 
     private NodeCore(NodeCoreConfig config, NodePorts ports, NodeStorage storage, RecoveringNode recovered) {
@@ -30,7 +31,8 @@ public final class NodeCore implements AutoCloseable {
             }
             ports.replicaListener().onEvent(event, detail);
         };
-        StateMachine stateMachine = ports.hook().decorate(new EngineStateMachine(engine, ports));
+        this.engineStateMachine = new EngineStateMachine(engine, ports);
+        StateMachine stateMachine = ports.hook().decorate(engineStateMachine);
         ReplicaPorts replicaPorts = new ReplicaPorts(
                 ports.clock(),
                 ports.random(),
@@ -75,6 +77,14 @@ public final class NodeCore implements AutoCloseable {
 
     public MemoryEngine getEngine() {
         return engine;
+    }
+
+    /**
+     * Does one step of the apply threads' work, first in the partition of {@code slot}, and returns whether there was any. Any
+     * thread may call this.
+     */
+    public boolean tryApplyEntries(int slot) {
+        return engineStateMachine.tryApplyEntries(slot);
     }
 
     /** Returns what the node found on its disk. Any thread may call this. */

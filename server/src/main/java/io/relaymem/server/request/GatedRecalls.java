@@ -3,6 +3,7 @@ package io.relaymem.server.request;
 import io.relaymem.api.RequestException;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's recalls that wait for their {@link RecallGate}. */
 final class GatedRecalls {
@@ -63,10 +64,20 @@ final class GatedRecalls {
         return minIndex != NO_INDEX && hasProgress && maxAppliedIndex >= minIndex ? 0 : Math.max(0, waitNanos);
     }
 
-    /** Returns whether the loop must wake up. Any thread may call it. */
+    /** Returns whether the loop must wake up. Any one thread may call it. */
     boolean recordAppliedIndex(long index) {
         maxAppliedIndex = index;
+        return recordProgress();
+    }
+
+    /** The same, without a new index. */
+    boolean recordProgress() {
         hasProgress = true;
-        return index >= awaitedIndex;
+        return maxAppliedIndex >= awaitedIndex;
+    }
+
+    @Nullable
+    PendingRecall findOldestRecall() {
+        return waitingRecalls.peek();
     }
 }

@@ -19,6 +19,11 @@ public interface ReplicaPort {
     /** Any thread may call it. */
     MemoryEngine getEngine();
 
+    /** Applies some committed entries, first those of {@code slot}, and returns whether it found any. Any thread may call it. */
+    default boolean tryApplyEntries(int slot) {
+        return false;
+    }
+
     /** Returns whether a majority has contradicted the engine's state. Any thread may call it. */
     boolean isQuarantined();
 

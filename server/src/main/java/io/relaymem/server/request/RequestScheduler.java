@@ -8,6 +8,7 @@ import io.relaymem.api.Request;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.parse.RequestKind;
+import io.relaymem.consensus.request.NamespaceHashes;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.WriteCodec;
@@ -129,6 +130,22 @@ public final class RequestScheduler {
         if (gatedRecalls.recordAppliedIndex(index)) {
             ports.loop().execute(() -> {});
         }
+    }
+
+    /** Reports that partitions have advanced, within the index of the last {@link #onApplied}. Any thread may call it. */
+    public void onApplyStep() {
+        if (gatedRecalls.recordProgress()) {
+            ports.loop().execute(() -> {});
+        }
+    }
+
+    /**
+     * Applies entries for which a {@link RecallGate} waits, instead of blocking until another thread has. Returns whether it
+     * found any. See journal/probes-at-high-rates.md.
+     */
+    public boolean tryApplyAwaitedEntries() {
+        PendingRecall recall = gatedRecalls.findOldestRecall();
+        return recall != null && replica.tryApplyEntries(NamespaceHashes.getSlot(recall.namespaceHash));
     }
 
     /** Makes every admitted request end within the longest timeout from now, whatever its {@link PipelineCredit}. */

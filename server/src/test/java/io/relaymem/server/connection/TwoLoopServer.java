@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.channel.Channel;
+import io.relaymem.consensus.numbering.ClientNumbering;
 import io.relaymem.consensus.request.ReadSubmission;
+import io.relaymem.consensus.view.LastWriteTable;
+import io.relaymem.consensus.view.ReportView;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
+import io.relaymem.server.probe.NodeReports;
 import io.relaymem.server.request.ClientBudget;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.resp.RespConnection;
@@ -39,6 +43,11 @@ final class TwoLoopServer implements AutoCloseable {
     /** The recalls with {@code min_index}, which wait until the test allows them. */
     final BlockingQueue<ReadSubmission> heldRecalls = new LinkedBlockingQueue<>();
 
+    /** The writes that reports name as durable and as committed. */
+    final LastWriteTable reportedWrites = new LastWriteTable(1);
+
+    private final ReportView view =
+            new ReportView(1, 0b10, /* leader= */ true, 0, 0, ClientNumbering.INITIAL, reportedWrites, reportedWrites);
     private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
     private final List<IoLoop> loops =
             List.of(new IoLoop("first", fatalErrors::add), new IoLoop("second", fatalErrors::add));
@@ -65,7 +74,8 @@ final class TwoLoopServer implements AutoCloseable {
                     case "getEngine" -> engine;
                     case "isLoaded" -> true;
                     case "isQuarantined" -> false;
-                    case "getProbeReports" -> null;
+                    case "getProbeReports" -> new NodeReports(config.clusterId(), 1, () -> view, () -> engine);
+                    case "tryApplyEntries" -> engine.runApplyStep(0, MemoryEngine.STEP_BYTES);
                     case "submitRead" -> submitRead((ReadSubmission) arguments[0]);
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
