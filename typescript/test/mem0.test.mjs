@@ -133,3 +133,29 @@ test("mem0 keeps one namespace for each user, and finds memories by id", async (
   await memory.reset();
   assert.deepEqual(await listNamespaces(prefix), []);
 });
+
+test("keywords decide between memories whose vectors are equal", async (context) => {
+  const prefix = `${randomUUID()}/`;
+  const config = { baseURL: await startModelEndpoint(context), apiKey: "unused", model: "test" };
+  const memory = new Memory({
+    vectorStore: { provider: "relaymem", config: { client, prefix, dimension: 64 } },
+    embedder: { provider: "openai", config },
+    llm: { provider: "openai", config },
+    disableHistory: true,
+  });
+  const store = new RelaymemVectorStore({ client, prefix });
+  // The embedding counts letters, so it cannot tell these apart.
+  const texts = ["keeps lemons", "keeps melons"];
+  for (const text of texts) {
+    await memory.add(text, { userId: "ann", infer: false });
+  }
+
+  for (const text of texts) {
+    const { results } = await memory.search(text, { filters: { user_id: "ann" } });
+    assert.equal(results[0].memory, text);
+    assert.ok(results[0].score > results[1].score + 0.1, JSON.stringify(results));
+  }
+  assert.equal((await store.keywordSearch("keep", 5, { user_id: "ann", data: { contains: "mel" } })).length, 1);
+  assert.deepEqual(await store.keywordSearch("lemon", 5, { user_id: "bob" }), []);
+  assert.deepEqual(await store.keywordSearch(" ", 5, { user_id: "ann" }), []);
+});

@@ -9,8 +9,16 @@ import { iterateMemories, MAX_PAGE_SIZE } from "./paging.js";
 const MAX_METADATA_BYTES = 16 << 10;
 const MAX_CONCURRENCY = 32;
 
+/**
+ * mem0 expects BM25 sums, and a node divides them by the highest possible one. That is 2.2 times the sum of the terms' inverse
+ * document frequencies, for which this assumes that one memory in 80 has each term.
+ */
+const MAX_BM25_PER_TERM = 2.2 * 4;
+
 /** Marks a memory whose text is the JSON of its whole payload. Otherwise the text is `data`, and the rest metadata. */
 const JSON_TAG = "json";
+
+type SearchTarget = { vector: number[] } | { query: string };
 
 export interface RelaymemStoreConfig {
   client: Client;
@@ -80,15 +88,15 @@ export class RelaymemVectorStore {
     }
   }
 
-  async search(query: number[], topK = 10, filters: Payload = {}): Promise<VectorStoreResult[]> {
-    const filter = new PayloadFilter(filters);
-    const namespaces = topK > 0 ? await this.#directory.listNamespaces(filters) : [];
-    let best: VectorStoreResult[] = [];
-    await mapConcurrently(namespaces, async (namespace) => {
-      const matches = await this.#searchNamespace(namespace, query, topK, filter);
-      best = selectNearest([...best, ...matches], topK);
-    });
-    return best;
+  search(query: number[], topK = 10, filters: Payload = {}): Promise<VectorStoreResult[]> {
+    return this.#searchNamespaces({ vector: query }, topK, filters);
+  }
+
+  /** Ranks by BM25 within each namespace, among its best 1,000. */
+  async keywordSearch(query: string, topK = 10, filters: Payload = {}): Promise<VectorStoreResult[]> {
+    const termCount = new Set(query.match(/\S+/g)).size;
+    const results = termCount > 0 ? await this.#searchNamespaces({ query }, topK, filters) : [];
+    return results.map((result) => ({ ...result, score: (result.score ?? 0) * termCount * MAX_BM25_PER_TERM }));
   }
 
   /** Returns up to `topK` matches, the newest of each namespace first, and their number. */
@@ -159,21 +167,36 @@ export class RelaymemVectorStore {
     }
   }
 
-  async #searchNamespace(namespace: string, vector: number[], topK: number, filter: PayloadFilter) {
+  async #searchNamespaces(target: SearchTarget, topK: number, filters: Payload): Promise<VectorStoreResult[]> {
+    const filter = new PayloadFilter(filters);
+    const namespaces = topK > 0 ? await this.#directory.listNamespaces(filters) : [];
+    let best: VectorStoreResult[] = [];
+    await mapConcurrently(namespaces, async (namespace) => {
+      const matches = await this.#searchNamespace(namespace, target, topK, filter);
+      best = selectNearest([...best, ...matches], topK);
+    });
+    return best;
+  }
+
+  async #searchNamespace(namespace: string, target: SearchTarget, topK: number, filter: PayloadFilter) {
     const request = { namespace, filter: createPreselection(filter) };
     for (let k = Math.min(topK, MAX_PAGE_SIZE); ; k = Math.min(4 * k, MAX_PAGE_SIZE)) {
-      const { memories } = await this.#client.search({ ...request, vector, k });
+      const { memories } = await this.#client.search({ ...request, ...target, k });
       const matches = memories.map(decodeMemory).filter(({ payload }) => filter.matchesPayload(payload));
       if (matches.length >= topK || memories.length < k) {
         return matches;
       }
       if (k === MAX_PAGE_SIZE) {
-        break;
+        return "vector" in target ? this.#scanNamespace(namespace, target.vector, topK, filter) : matches;
       }
     }
-    // The cluster returns no memories beyond the nearest 1,000, so the client computes the scores.
+  }
+
+  /** The cluster returns no memories beyond the nearest 1,000, so the client computes the scores. */
+  async #scanNamespace(namespace: string, vector: number[], topK: number, filter: PayloadFilter) {
+    const request = { namespace, filter: createPreselection(filter), with_vector: true };
     let best: VectorStoreResult[] = [];
-    for await (const memory of iterateMemories(this.#client, { ...request, with_vector: true })) {
+    for await (const memory of iterateMemories(this.#client, request)) {
       const result = decodeMemory({ ...memory, score: computeSimilarity(vector, memory.vector ?? []) });
       if (filter.matchesPayload(result.payload) && best.push(result) > 2 * topK) {
         best = selectNearest(best, topK);

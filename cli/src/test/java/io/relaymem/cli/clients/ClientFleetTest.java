@@ -80,8 +80,13 @@ class ClientFleetTest {
     }
 
     @Test
-    void stockClientsFollowSlotsToTheOtherClusterAndBack() {
-        List<ClientWorkload> workloads = Stream.of(ClientKind.REDIS_CLI, ClientKind.JEDIS, ClientKind.LETTUCE)
+    void clientsFollowSlotsToTheOtherClusterAndBack() {
+        List<ClientWorkload> workloads = Stream.of(
+                        ClientKind.REDIS_CLI,
+                        ClientKind.JEDIS,
+                        ClientKind.LETTUCE,
+                        ClientKind.RELAYMEM_PYTHON,
+                        ClientKind.RELAYMEM_ASYNCIO)
                 .map(kind -> new ClientWorkload(kind, endpoint))
                 .toList();
         try (RelaymemClient reader = endpoint.connectJavaClient()) {

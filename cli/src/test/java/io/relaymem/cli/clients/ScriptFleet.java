@@ -22,7 +22,7 @@ final class ScriptFleet implements AutoCloseable {
         fleet = LocalFleet.start(directory, CLUSTER_COUNT, options, _ -> {});
     }
 
-    /** Returns the output of a {@code command} that must succeed. Its environment names the first node and all processes. */
+    /** Returns the output of a {@code command} that must succeed. Its environment names each cluster's first node, and all processes. */
     String runSuite(String... command) {
         return runSuite(Map.of(), command);
     }
@@ -39,6 +39,10 @@ final class ScriptFleet implements AutoCloseable {
         suite.environment().putAll(environment);
         suite.environment().put("RELAYMEM_TEST_ADDRESS", seed.formatRespAddress());
         suite.environment().put("RELAYMEM_TEST_HTTP_ADDRESS", seed.formatHttpAddress());
+        suite.environment()
+                .put(
+                        "RELAYMEM_TEST_SECOND_HTTP_ADDRESS",
+                        fleet.getClusters().getLast().getNode(1).formatHttpAddress());
         suite.environment().put("RELAYMEM_TEST_PROCESS_IDS", processIdsByPort.toString());
         return ProgramResult.runProgram(suite).requireOutput();
     }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TypeScriptClientTest {
     /** The last one kills nodes. */
     private static final List<String> SUITES =
-            List.of("openapi", "retries", "moves", "client", "mem0", "package", "failover");
+            List.of("openapi", "retries", "moves", "client", "mem0", "package", "real-moves", "failover");
 
     @Test
     void packagePassesItsTestsAndItsDocumentedExamples(@TempDir Path directory) {
