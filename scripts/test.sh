@@ -53,11 +53,11 @@ check_java() {
   run_maven --quiet --threads 1C "$output_option" -Plint test-compile
 }
 
+# The arguments are further commands to run meanwhile.
 install_test_tools() {
   install_packages
   cd "$PROJECT_DIRECTORY" || exit
-  install_python_tools
-  install_javascript_tools
+  run_concurrently install_python_tools install_javascript_tools "$@"
 }
 
 run_linters() {
@@ -77,18 +77,50 @@ run_linters() {
 # Assembles the input of DistributionTest, unless the Maven options in $1 select other tests.
 prepare_distribution() {
   rm -rf target/distribution
-  if [[ $1 != *-Dtest=* || $1 == *DistributionTest* ]]; then
+  if [[ ${1:-} != *-Dtest=* || $1 == *DistributionTest* ]]; then
     assemble_distribution target/distribution
   fi
 }
 
-run_all_tests() {
-  local modules
+# Runs each argument as a command, all at the same time, and fails if one does.
+run_concurrently() {
+  local command process_id process_ids=() exit_status=0
+  for command; do
+    $command &
+    process_ids+=($!)
+  done
+  for process_id in "${process_ids[@]}"; do
+    wait "$process_id" || exit_status=$?
+  done
+  return "$exit_status"
+}
+
+build_jars() {
+  find_jar cli >/dev/null
+  find_jar mcp >/dev/null
+}
+
+prepare_class_archive() {
+  local jar_file
+  jar_file=$(find_jar cli)
+  [[ -f ${jar_file%.jar}.jsa ]] || build_class_archive "$jar_file" >/dev/null
+}
+
+compile_tests() {
+  lock_build
   run_maven --quiet --threads 1C test-compile dependency:build-classpath -Dmdep.outputFile=target/test-classpath
+}
+
+run_all_tests() {
+  local modules jar_file
+  install_test_tools build_jars
+  jar_file=$(find_jar cli)
+  run_concurrently prepare_distribution prepare_class_archive compile_tests
+  lock_build
   # The modules that depend on the most others have the longest tests, so they start first.
   mapfile -t modules < <(sed -nE 's|.*<module>(.*)</module>|\1|p' pom.xml | tac)
   "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 -cp "test-runner/target/classes:$(<test-runner/target/test-classpath)" \
-    io.relaymem.testrunner.TestRunner "${modules[@]}" </dev/null 9>&-
+    "-Dtest.jar.cli=$jar_file" io.relaymem.testrunner.TestRunner "${modules[@]}" </dev/null 9>&-
 }
 
 run_tests() {
@@ -98,10 +130,10 @@ run_tests() {
     echo "With options, such as -Dtest=NAME, it only runs Maven's tests, one at a time."
     return
   fi
-  install_test_tools
-  prepare_distribution "$*"
-  lock_build
   if (($# > 0)); then
+    install_test_tools
+    prepare_distribution "$*"
+    lock_build
     run_maven test "$@"
   else
     run_all_tests

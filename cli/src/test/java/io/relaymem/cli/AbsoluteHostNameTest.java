@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.support.Polling;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A fleet with TLS whose host names end in a dot, and resolve through a hosts file. */
+@ShortWarmup
 class AbsoluteHostNameTest {
     private static final List<String> HOSTS = List.of("a.test.", "b.test.", "c.test.");
 

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.ClusterRestorer;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Backups of real nodes, restored as new clusters. */
+@ShortWarmup
 class BackupCommandTest {
     @RegisterExtension
     final ClusterFixture sourceFixture = new ClusterFixture();

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.FakeClock;
 import io.relaymem.cli.support.MemoryRequests;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.support.Polling;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real nodes whose wall clocks libfaketime steps. The client's clock is correct. */
+@ShortWarmup
 class ClockStepTest {
     private static final Duration DAY = Duration.ofDays(1);
     private static final Duration LONG_TTL = Duration.ofHours(12);

@@ -7,6 +7,7 @@ import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.Concurrency;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A user's path through the {@code cluster} commands, with {@code curl} and {@code redis-cli} as the clients. */
+@ShortWarmup
 class ClusterCommandTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.support.Polling;
+import io.relaymem.server.warmup.NodeWarmup;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -73,6 +74,7 @@ final class Commands {
         Stream<Object> prefix = Stream.of(
                 Path.of(System.getProperty("java.home"), "bin", "java"),
                 "-XX:TieredStopAtLevel=1",
+                "-D" + NodeWarmup.MODE_PROPERTY + "=" + System.getProperty(NodeWarmup.MODE_PROPERTY, "full"),
                 "--add-modules=jdk.incubator.vector",
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "-cp",

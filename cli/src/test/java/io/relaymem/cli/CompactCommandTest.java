@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.support.Polling;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Forgotten text leaves the files of real nodes. */
+@ShortWarmup
 class CompactCommandTest {
     private static final String FIRST_SECRET = "the first secret";
     private static final String SECOND_SECRET = "the second secret";

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.api.filter.Comparison;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.client.Change;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.Memory;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the data commands and the Java client's queries against a fleet of two clusters with tokens and TLS. */
+@ShortWarmup
 class DataCommandTest {
     private static final Path DIRECTORY = Path.of("target", "clusters", "fleet " + UUID.randomUUID());
     private static final String CONTROL_TEXT = "é😀\u001b[2J\u009b\u007f\n" + (char) 0x202E;

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.bench.relaymem.RemoteTarget;
 import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.cli.support.FsyncBreakpoint;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cli.support.StateCorruption;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A digest difference on real processes, through the commands that an operator uses. */
+@ShortWarmup
 class DigestDifferenceTest {
     @TempDir
     private Path directory;

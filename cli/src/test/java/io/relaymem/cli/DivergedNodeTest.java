@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.support.Polling;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** An operator declares an old disk current while the third holder of a write is cut off. */
+@ShortWarmup
 class DivergedNodeTest {
     private static final int EXIT_DIVERGED = 65;
 

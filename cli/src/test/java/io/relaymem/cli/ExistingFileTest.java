@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A mistyped argument does not cost the content of an existing file. */
+@ShortWarmup
 class ExistingFileTest {
     private static LocalCluster cluster;
 

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Many memories expire while no node runs. From the first write after a restart or a restore on, all are absent. */
+@ShortWarmup
 class ExpiryAfterDowntimeTest {
     private static final int BATCH_COUNT = 50;
     private static final int BATCH_SIZE = 1_000;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.client.Change;
 import io.relaymem.client.ClientOptions;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Configures a fleet whose hosts are loopback addresses, and runs its nodes in this process. */
+@ShortWarmup
 class FleetConfigureCommandTest {
     private static final List<String> HOSTS =
             IntStream.rangeClosed(1, 6).mapToObj(number -> "127.0.0." + number).toList();

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Commands act only on the nodes that their files describe. The tests share one fleet, and the last replaces a cluster. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@ShortWarmup
 class FleetIdentityTest {
     private Path root;
     private Path directory;

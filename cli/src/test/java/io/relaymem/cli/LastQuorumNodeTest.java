@@ -3,12 +3,14 @@ package io.relaymem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.cli.support.ClusterFixture;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.support.Polling;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@ShortWarmup
 class LastQuorumNodeTest {
     private static final String WARNING = "is needed for the quorum: if its machine reboots";
 

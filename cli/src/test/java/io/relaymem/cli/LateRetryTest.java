@@ -8,6 +8,7 @@ import io.relaymem.api.RequestIds;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.FakeClock;
 import io.relaymem.cli.support.MemoryRequests;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.support.Polling;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real nodes refuse a retry whose result is evicted. The retention passes while their machines seem to be off. */
+@ShortWarmup
 class LateRetryTest {
     private static final Duration DOWNTIME = Duration.ofDays(30);
 

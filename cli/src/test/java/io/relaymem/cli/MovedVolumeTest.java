@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Data volumes move between hosts, or are missing at a start. Each witness directory stands for one host. */
+@ShortWarmup
 class MovedVolumeTest {
     @TempDir(factory = TmpfsDirectoryFactory.class)
     static Path hostsDirectory;

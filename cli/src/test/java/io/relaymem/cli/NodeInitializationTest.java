@@ -11,6 +11,7 @@ import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.admin.AdminClient;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code fleet init-node} for three hosts that are loopback addresses. Their nodes run in this process. */
+@ShortWarmup
 class NodeInitializationTest {
     private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
     private static final JsonNode VERSION_2_REQUEST = JsonNodeFactory.instance

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.cli.support.ClusterFixture;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.FreePorts;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The {@code cluster} commands after an interrupted or concurrent one. The tests share one cluster, and the last stops it. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@ShortWarmup
 class ProcessTrackingTest {
     private LocalCluster cluster;
     private Path directory;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.fault.NodeDisk;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The operator's procedure for a cluster in which too few disks qualify for a quorum. */
+@ShortWarmup
 class RecoverCommandTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cli.upgrade.ReleaseFixture;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.FreePorts;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Opens the files that a release wrote, and expects its answers. {@code src/test/fixtures} has their generator. */
+@ShortWarmup
 class ReleaseFixtureTest {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final List<String> RELEASES = List.of("f513f7e", "c1a6d1b", "1da26b19");

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.client.Change;
 import io.relaymem.client.ClientOptions;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Replaces the only cluster of a fleet with TLS by another, and moves a node of that. Each host is a loopback address with its own copy of its files. */
+@ShortWarmup
 class RemoteGrowthTest {
     private static final List<String> OLD_HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
     private static final List<String> NEW_HOSTS = List.of("127.0.0.4", "127.0.0.5", "127.0.0.6");

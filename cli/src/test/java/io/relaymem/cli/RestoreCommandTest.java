@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.FakeClock;
 import io.relaymem.cli.support.MemoryRequests;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What clients and peers of a lost history get from restored real nodes. */
+@ShortWarmup
 class RestoreCommandTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code cluster set} and {@code fleet set}, and the events that must not change a setting. */
+@ShortWarmup
 class SettingsCommandTest {
     private static final long MIB = 1 << 20;
 

@@ -6,6 +6,7 @@ import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.Concurrency;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.client.Change;
 import io.relaymem.client.ClientOptions;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code fleet repair} for separate machines, which are loopback addresses. */
+@ShortWarmup
 class SpareHostRepairTest {
     private static final List<String> HOSTS =
             IntStream.rangeClosed(1, 5).mapToObj(number -> "127.0.0." + number).toList();

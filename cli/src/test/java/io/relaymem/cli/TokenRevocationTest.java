@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 
 /** Each node has its own copy of the tokens file, as on separate machines, and no test updates those copies. */
+@ShortWarmup
 class TokenRevocationTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();

@@ -1,6 +1,7 @@
 package io.relaymem.cluster;
 
 import io.relaymem.server.config.LoopSizing;
+import io.relaymem.server.warmup.NodeWarmup;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -73,6 +74,10 @@ final class NodeCommandLine {
         if (options.nodeCount() > coreCount) {
             command.addAll(DELAYED_OPTIMIZATION_OPTIONS);
             command.addAll(rescaleThresholds(defaultOptions));
+        }
+        String warmupMode = System.getProperty(NodeWarmup.MODE_PROPERTY);
+        if (warmupMode != null) {
+            command.add("-D" + NodeWarmup.MODE_PROPERTY + "=" + warmupMode);
         }
         String classPath = buildClassPath();
         // `relaymem class-archive` writes it. The JVM accepts it for any class path that starts with its jar.

@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * CPUs that run one test at a time, with all the processes that it starts. No other test uses them, so a test's time bounds
@@ -52,15 +54,25 @@ record Fork(int number, CpuSet cpus) {
                 .forEach((name, value) -> command.add(
                         ("-D" + name + "=" + value).replace("${surefire.forkNumber}", Integer.toString(number))));
         command.add("-cp");
-        command.add(String.join(
-                ":",
-                module.resolve("target/test-classes").toString(),
-                module.resolve("target/classes").toString(),
-                Files.readString(module.resolve("target/test-classpath")),
-                module.resolveSibling("test-runner/target/classes").toString()));
+        command.add(buildClassPath(module) + ":" + module.resolveSibling("test-runner/target/classes"));
         command.add(TestWorker.class.getName());
         command.addAll(workerArguments);
         return runCommand(module, command);
+    }
+
+    /** Nodes inherit this class path, and use a class archive only if it starts with that archive's jar. */
+    private static String buildClassPath(Path module) throws IOException {
+        String testClasses = module.resolve("target/test-classes").toString();
+        String dependencies = Files.readString(module.resolve("target/test-classpath"));
+        String jarFile = System.getProperty("test.jar." + module.getFileName());
+        if (jarFile == null) {
+            return String.join(
+                    ":", testClasses, module.resolve("target/classes").toString(), dependencies);
+        }
+        return Stream.concat(
+                        Stream.of(jarFile, testClasses),
+                        Stream.of(dependencies.split(":")).filter(entry -> !entry.endsWith("/target/classes")))
+                .collect(Collectors.joining(":"));
     }
 
     private static Properties readSystemProperties(Path module) throws IOException {

@@ -31,7 +31,10 @@ public final class TestRunner {
         this.modules = modules;
     }
 
-    /** The arguments are the modules, in the order in which their tests start. */
+    /**
+     * The arguments are the modules, in the order in which their tests start. The system property {@code test.jar.MODULE} names
+     * a jar that replaces the production classes of that module and of those that it depends on.
+     */
     public static void main(String[] modules) throws IOException, InterruptedException, ExecutionException {
         TestReport report = new TestRunner(List.of(modules)).runAllUnits();
         Files.writeString(OUTPUT_DIRECTORY.resolve("class-seconds.txt"), report.formatClassTimes());

@@ -103,7 +103,7 @@ public final class RequestWarmup {
         resp.sendRequests(WarmupPipelines.formatBadRespPipeline());
         http.sendRequests(WarmupPipelines.formatBadHttpPipeline());
         WarmupPipelines pipelines = new WarmupPipelines(config.settings().dimension());
-        int roundCount = pipelines.scaleCount(FIRST_COMPILATION_ROUND_COUNT);
+        int roundCount = NodeWarmup.isShort() ? 1 : pipelines.scaleCount(FIRST_COMPILATION_ROUND_COUNT);
         for (int round = 0; round < roundCount; round += WarmupPipelines.ROUNDS_PER_PIPELINE) {
             resp.sendRequests(pipelines.formatRespPipeline());
             http.sendRequests(pipelines.formatHttpPipeline());
