@@ -47,6 +47,7 @@ const SAMPLES = {
   min_score: [0.5, "0.5"],
   min_index: [0, -1],
   with_vector: [true, 1],
+  exact: [false, true, 0],
   prefix: ["", "x".repeat(256), "x".repeat(257)],
   filter: [
     { tags: { all: ["a"], any: ["b"], none: ["c"] }, created_at_ms: { gte: TIME_MS }, updated_at_ms: { lt: TIME_MS } },

@@ -56,6 +56,7 @@ public sealed interface RecallRequest extends Request {
      * @param query null if not given
      * @param vector empty if not given
      * @param minScore negative infinity if not given
+     * @param isExact false if the ranking by vector may miss some of the nearest memories
      */
     record Search(
             byte[] namespace,
@@ -66,8 +67,22 @@ public sealed interface RecallRequest extends Request {
             @Nullable Filter filter,
             double minScore,
             long minIndex,
-            boolean withVector)
+            boolean withVector,
+            boolean isExact)
             implements RecallRequest {
+        public Search(
+                byte[] namespace,
+                byte @Nullable [] query,
+                float[] vector,
+                int k,
+                List<byte[]> tags,
+                @Nullable Filter filter,
+                double minScore,
+                long minIndex,
+                boolean withVector) {
+            this(namespace, query, vector, k, tags, filter, minScore, minIndex, withVector, true);
+        }
+
         public Search(
                 byte[] namespace,
                 float[] vector,

@@ -29,6 +29,7 @@ public final class Query {
     private @Nullable Filter filter;
     private int limit = Limits.DEFAULT_RESULT_COUNT;
     private byte @Nullable [] cursor;
+    private boolean exact = true;
     private double minScore = Double.NEGATIVE_INFINITY;
     private long minIndex = RecallRequest.LINEARIZABLE;
     private boolean allFields;
@@ -50,6 +51,7 @@ public final class Query {
         limit = source.limit;
         cursor = source.cursor;
         minScore = source.minScore;
+        exact = source.exact;
         minIndex = source.minIndex;
         allFields = source.allFields;
         duplicatesAllowed = source.duplicatesAllowed;
@@ -132,6 +134,14 @@ public final class Query {
         return copy;
     }
 
+    /** With false, a search by vector in a large namespace is much faster, and may miss some of the nearest memories. */
+    public Query withExact(boolean exact) {
+        requireApplicable("exact", kind == Kind.SEARCH);
+        Query copy = new Query(this);
+        copy.exact = exact;
+        return copy;
+    }
+
     /** Accepts any state at least as new as the log index {@code minIndex}, instead of a linearizable answer. */
     public Query withMinIndex(long minIndex) {
         Query copy = new Query(this);
@@ -164,7 +174,8 @@ public final class Query {
             case LIST -> new RecallRequest.ListByTags(namespace, tags, filter, limit, cursor, minIndex, allFields);
             case LIST_BY_TIME -> new RecallRequest.ListByTime(namespace, tags, filter, limit, minIndex, allFields);
             case SEARCH ->
-                new RecallRequest.Search(namespace, text, vector, limit, tags, filter, minScore, minIndex, allFields);
+                new RecallRequest.Search(
+                        namespace, text, vector, limit, tags, filter, minScore, minIndex, allFields, exact);
         };
     }
 

@@ -33,7 +33,10 @@ class ImmutableRequestTest {
         assertOptionsReturnCopies(
                 () -> Query.search(1, 2),
                 query -> query.toRequest(NAMESPACE),
-                List.of(query -> query.withMinScore(0.5), query -> query.withLimit(3)));
+                List.of(
+                        query -> query.withMinScore(0.5),
+                        query -> query.withExact(false),
+                        query -> query.withLimit(3)));
     }
 
     @Test

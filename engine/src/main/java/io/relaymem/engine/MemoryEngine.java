@@ -399,7 +399,7 @@ public final class MemoryEngine implements AutoCloseable {
         }
     }
 
-    private EngineState getState() {
+    EngineState getState() {
         return partitions.getState();
     }
 

@@ -103,6 +103,23 @@ class QueryProtocolTest extends SingleNodeTestBase {
     }
 
     @Test
+    void onlyASearchOfOneNamespaceMayBeApproximate() throws IOException {
+        postFields("remember", "'namespace':'near','id':'a','request_id':'near','text':'','vector':[1,0]");
+
+        assertThat(postFields("search", "'namespace':'near','vector':[1,0],'exact':false")
+                        .findValuesAsText("id"))
+                .containsExactly("a");
+        assertThat(extractIds(resp.callInline("MEM.SEARCH near APPROXIMATE VALUES 2 1 0")))
+                .containsExactly("a");
+        assertThat(http.postJson("/v1/search", "{'namespace':'near','vector':[1,0],'exact':'no'}")
+                        .body())
+                .contains("exact must be");
+        assertThat(http.postJson("/v1/search-prefix", "{'prefix':'n','vector':[1,0],'exact':false}")
+                        .body())
+                .contains("exact is not allowed");
+    }
+
+    @Test
     void forgetWithATimeInMicrosecondsIsRefusedAndDeletesNothing() throws IOException {
         String filter = "{\"created_at_ms\":{\"lt\":1796986102373560}}";
         String message =

@@ -28,6 +28,7 @@ public enum Field {
     EXPIRES_AT_MS,
     QUERY,
     ORDER,
+    EXACT,
     METADATA_PATCH;
 
     private final String jsonName = name().toLowerCase(Locale.ROOT);

@@ -112,6 +112,7 @@ public final class JsonRequestParser {
             case TTL_MS, IF_VERSION, LIMIT, K, MIN_INDEX, CREATED_AT_MS, UPDATED_AT_MS, EXPIRES_AT_MS ->
                 builder.setInteger(field, reader.readInteger(name));
             case WITH_VECTOR -> builder.setWithVector(reader.readBoolean(name));
+            case EXACT -> builder.setExact(reader.readBoolean(name));
             case TAGS -> readTags(builder);
             case VECTOR -> readVector(builder);
             case OPERATIONS -> readOperations(builder);

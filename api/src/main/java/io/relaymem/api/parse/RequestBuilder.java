@@ -44,6 +44,7 @@ public final class RequestBuilder {
     private long ifVersion = Operation.ANY_VERSION;
     private long minIndex = RecallRequest.LINEARIZABLE;
     private int resultCount = Limits.DEFAULT_RESULT_COUNT;
+    private boolean isExact = true;
     private double minScore = Double.NEGATIVE_INFINITY;
     private boolean withVector;
     private boolean isOrderedByTime;
@@ -159,6 +160,11 @@ public final class RequestBuilder {
         minScore = value;
     }
 
+    public void setExact(boolean value) {
+        markGiven(Field.EXACT);
+        isExact = value;
+    }
+
     public void setWithVector(boolean value) {
         markGiven(Field.WITH_VECTOR);
         withVector = value;
@@ -247,7 +253,8 @@ public final class RequestBuilder {
                 filter,
                 minScore,
                 minIndex,
-                withVector);
+                withVector,
+                isExact);
     }
 
     private Operation createOperation(RequestKind kind) {

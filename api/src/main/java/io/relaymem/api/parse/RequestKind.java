@@ -2,6 +2,7 @@ package io.relaymem.api.parse;
 
 import static io.relaymem.api.parse.Field.CREATED_AT_MS;
 import static io.relaymem.api.parse.Field.CURSOR;
+import static io.relaymem.api.parse.Field.EXACT;
 import static io.relaymem.api.parse.Field.EXPIRES_AT_MS;
 import static io.relaymem.api.parse.Field.FILTER;
 import static io.relaymem.api.parse.Field.ID;
@@ -43,7 +44,9 @@ public enum RequestKind {
     BATCH(combineMasks(NAMESPACE, REQUEST_ID, OPERATIONS), combineMasks()),
     GET(combineMasks(NAMESPACE, ID), combineMasks(MIN_INDEX, WITH_VECTOR)),
     LIST(combineMasks(NAMESPACE), combineMasks(TAGS, FILTER, ORDER, LIMIT, CURSOR, MIN_INDEX, WITH_VECTOR)),
-    SEARCH(combineMasks(NAMESPACE), combineMasks(QUERY, VECTOR, TAGS, FILTER, K, MIN_SCORE, MIN_INDEX, WITH_VECTOR)),
+    SEARCH(
+            combineMasks(NAMESPACE),
+            combineMasks(QUERY, VECTOR, TAGS, FILTER, K, MIN_SCORE, EXACT, MIN_INDEX, WITH_VECTOR)),
     COUNT(combineMasks(NAMESPACE), combineMasks(TAGS, FILTER, MIN_INDEX)),
     NAMESPACES(combineMasks(), combineMasks(PREFIX, LIMIT, CURSOR, MIN_INDEX)),
     LIST_PREFIX(combineMasks(PREFIX), combineMasks(TAGS, FILTER, LIMIT, MIN_INDEX, WITH_VECTOR)),

@@ -44,6 +44,11 @@ public final class RecallCommand extends DataCommand {
     @Option(names = "--min-score", paramLabel = "SCORE", description = "The lowest score of a search.")
     private @Nullable Double minScore;
 
+    @Option(
+            names = "--approximate",
+            description = "Lets a search by vector miss some of the nearest memories, for speed.")
+    private boolean approximate;
+
     @Option(names = "--tag", paramLabel = "TAG", description = "A required tag; repeat the option for several.")
     private String @Nullable [] tags;
 
@@ -74,6 +79,7 @@ public final class RecallCommand extends DataCommand {
         query = limit == null ? query : query.withLimit(limit);
         query = cursor == null ? query : query.withCursor(cursor);
         query = minScore == null ? query : query.withMinScore(minScore);
+        query = approximate ? query.withExact(false) : query;
         if (countOnly) {
             Count count = client.count(namespace, query);
             printLine(json ? JsonNodeFactory.instance.pojoNode(count) : count.count());

@@ -53,6 +53,7 @@ final class RespEncoder {
     private static final byte[] CURSOR = encodeAscii("CURSOR");
     private static final byte[] K = encodeAscii("K");
     private static final byte[] MIN_SCORE = encodeAscii("MINSCORE");
+    private static final byte[] APPROXIMATE = encodeAscii("APPROXIMATE");
     private static final byte[] FULL = encodeAscii("FULL");
     private static final byte[] MIN_INDEX = encodeAscii("MININDEX");
 
@@ -164,6 +165,9 @@ final class RespEncoder {
                 addInteger(K, search.k(), Limits.DEFAULT_RESULT_COUNT);
                 addMinScore(search.minScore());
                 addPair(QUERY, search.query());
+                if (!search.isExact()) {
+                    arguments.add(APPROXIMATE);
+                }
                 vector = search.hasVector() || search.query() == null ? search.vector() : null;
             }
             case RecallRequest.Count count -> {

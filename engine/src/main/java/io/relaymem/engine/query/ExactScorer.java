@@ -21,6 +21,7 @@ final class ExactScorer {
     private final LongArrayList records = new LongArrayList();
     private final LongArrayList matches = new LongArrayList();
     private final LongArrayList deferredRecords = new LongArrayList();
+    private final LongArrayList candidates = new LongArrayList();
     private final long[] vectorAddresses = new long[BATCH_SIZE];
     private final int[] scores = new int[BATCH_SIZE];
     private QueryVector query = new QueryVector(0);
@@ -29,6 +30,7 @@ final class ExactScorer {
     private double minScore;
     private long maxVersion;
     private long expiryTimeMs = Expiry.NOTHING_EXPIRED;
+    private int insertionCount;
     private boolean isSorted;
 
     /** Whether the writer may have moved or removed records, so that one can be seen twice. */
@@ -50,6 +52,7 @@ final class ExactScorer {
         minScore = request.minScore();
         mayRepeat = false;
         isSorted = false;
+        insertionCount = 0;
         deferredRecords.clear();
     }
 
@@ -72,8 +75,33 @@ final class ExactScorer {
         return topRecords.getMinScore();
     }
 
+    /** Returns how many records have entered the result, including those that have left it again. */
+    int getInsertionCount() {
+        return insertionCount;
+    }
+
+    boolean isFull() {
+        return insertionCount >= topRecords.getCapacity();
+    }
+
+    /**
+     * Considers the candidates of a step of {@code stepSize} that may reach the result and {@code sharedMinScore}. Each round raises
+     * the cutoff. The first round is normally the last; the growth bounds the number of rounds.
+     */
+    void scoreInRounds(CandidateSelection selection, int sharedMinScore, int stepSize) {
+        // A slow filter is tested after the step, so the cutoff cannot rise within it.
+        for (int targetCount = hasSlowFilter() ? stepSize : topRecords.getCapacity(); ; targetCount *= 4) {
+            candidates.clear();
+            float threshold = selection.selectRecords(getCutoff(sharedMinScore), targetCount, candidates);
+            considerRecords(candidates);
+            if (threshold <= getCutoff(sharedMinScore)) {
+                return;
+            }
+        }
+    }
+
     /** Returns a value such that no record whose bound is below it can be in the result or reach {@code minScaledScore}. */
-    float getCutoff(int minScaledScore) {
+    private float getCutoff(int minScaledScore) {
         double cutoff =
                 Math.max(minScore, Math.max(minScaledScore, topRecords.getMinScore()) / QueryVector.SCORE_SCALE);
         return Math.nextDown(cutoff > UpperBounds.MIN_THRESHOLD ? (float) cutoff : UpperBounds.MIN_THRESHOLD);
@@ -161,6 +189,7 @@ final class ExactScorer {
         if (score >= topRecords.getMinScore()
                 && score / QueryVector.SCORE_SCALE >= minScore
                 && !(mayRepeat && topRecords.containsRecord(record))) {
+            insertionCount += score > topRecords.getMinScore() ? 1 : 0;
             topRecords.offerRecord(record, score);
         }
     }

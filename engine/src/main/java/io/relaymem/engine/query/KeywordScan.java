@@ -159,13 +159,15 @@ public final class KeywordScan implements Scan {
     private static RecallRequest.Search createVectorSearch(RecallRequest.Search request) {
         return new RecallRequest.Search(
                 request.namespace(),
+                null,
                 request.vector(),
                 getFusionDepth(request),
                 request.tags(),
                 request.filter(),
                 Double.NEGATIVE_INFINITY,
                 request.minIndex(),
-                request.withVector());
+                request.withVector(),
+                request.isExact());
     }
 
     private void rankByKeywords(KeywordView keywords) {

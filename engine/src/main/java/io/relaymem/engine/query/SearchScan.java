@@ -3,7 +3,9 @@ package io.relaymem.engine.query;
 import static io.relaymem.engine.query.SearchCursor.roundUpToBlock;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.approximate.ClusterProbe;
 import io.relaymem.engine.offheap.Prefetcher;
+import io.relaymem.engine.query.ApproximateSearch.Progress;
 import io.relaymem.engine.store.Expiry;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Namespace;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the exact best {@code k} memories by cosine similarity. Each step bounds the scores of a part of the {@link
  * SearchCursor}, scores the most promising records exactly, and then every record whose bound still reaches the k-th best
- * exact score. One thread reuses an instance.
+ * exact score. If the request allows it, an {@link ApproximateSearch} runs instead. One thread reuses an instance.
  */
 public final class SearchScan implements Scan {
     /** The coarse codes of this many components take about 0.1 ms to read, which a write to the shard may have to wait. */
@@ -41,6 +43,8 @@ public final class SearchScan implements Scan {
     private final LongArrayList candidates = new LongArrayList();
     private final CandidateSelector selector = new CandidateSelector();
     private @Nullable CompactSelector compactSelector;
+    private @Nullable ApproximateSearch approximateSearch;
+    private boolean isApproximate;
     private RecallRequest.@Nullable Search request;
     private @Nullable QueryWeights weights;
     private @Nullable MemoryStore memories;
@@ -76,6 +80,7 @@ public final class SearchScan implements Scan {
         request = search;
         memories = store;
         narrowed = null;
+        isApproximate = false;
         cursor = null;
         shared = null;
         weights = null;
@@ -110,6 +115,13 @@ public final class SearchScan implements Scan {
                     search.tags(),
                     search.filter(),
                     cursor.countRemaining() / SLOTS_PER_CANDIDATE);
+            isApproximate = !search.isExact() && narrowed == null && beginApproximation(search, namespace);
+        }
+        if (isApproximate) {
+            Progress progress = Objects.requireNonNull(approximateSearch).runStep(namespace, slotsPerStep);
+            isApproximate = progress != Progress.NEEDS_EXACT_SCAN;
+            adjustStepSize();
+            return progress == Progress.COMPLETE;
         }
         if (narrowed != null) {
             return narrowed.moveBatch(scorer.limitStepSize(CANDIDATES_PER_STEP), scorer.getDeferredRecords());
@@ -125,6 +137,7 @@ public final class SearchScan implements Scan {
         SearchCursor sharedCursor = cursor;
         if (sharedCursor == null
                 || narrowed != null
+                || isApproximate
                 || sharedCursor.countRemaining() < (long) MIN_SHARED_STEP_COUNT * slotsPerStep) {
             return null;
         }
@@ -181,6 +194,16 @@ public final class SearchScan implements Scan {
         return search == null ? LongArrayList.of() : search.finishSearch();
     }
 
+    private boolean beginApproximation(RecallRequest.Search search, long namespace) {
+        if (!ClusterProbe.isLarge(namespace, search.vector().length)) {
+            return false;
+        }
+        if (approximateSearch == null) {
+            approximateSearch = new ApproximateSearch(scorer);
+        }
+        return approximateSearch.begin(search, Objects.requireNonNull(memories), namespace);
+    }
+
     private void scanNextPart(long namespace, SearchCursor remaining) {
         candidates.clear();
         if (remaining.claimRecords(namespace, signature, slotsPerStep / 2, candidates)) {
@@ -214,26 +237,9 @@ public final class SearchScan implements Scan {
         scoreInRounds((cutoff, targetCount, selected) -> selector.selectRecords(range, cutoff, targetCount, selected));
     }
 
-    /** See {@link CandidateSelector#selectRecords}. */
-    private interface Selection {
-        float selectRecords(float cutoff, int targetCount, LongArrayList selected);
-    }
-
-    /** Each round raises the cutoff. The first round is normally the last; the growth bounds the number of rounds. */
-    private void scoreInRounds(Selection selection) {
+    private void scoreInRounds(CandidateSelection selection) {
         int sharedMinScore = shared == null ? Integer.MIN_VALUE : shared.exchangeMinScore(scorer.getMinResultScore());
-        // A slow filter is tested after the step, so the cutoff cannot rise within it.
-        int targetCount = scorer.hasSlowFilter()
-                ? slotsPerStep
-                : Objects.requireNonNull(request).k();
-        for (; ; targetCount *= 4) {
-            candidates.clear();
-            float threshold = selection.selectRecords(scorer.getCutoff(sharedMinScore), targetCount, candidates);
-            scorer.considerRecords(candidates);
-            if (threshold <= scorer.getCutoff(sharedMinScore)) {
-                return;
-            }
-        }
+        scorer.scoreInRounds(selection, sharedMinScore, slotsPerStep);
     }
 
     /** With a slow filter, the steps grow while the cutoff excludes most slots, so each leaves about as many records to test. */

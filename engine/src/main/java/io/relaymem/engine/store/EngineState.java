@@ -3,6 +3,7 @@ package io.relaymem.engine.store;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.relaymem.api.HashSlots;
+import io.relaymem.engine.approximate.ApproximateIndexes;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.format.StableHash;
@@ -36,6 +37,7 @@ public final class EngineState implements AutoCloseable {
     private final SlotTableSection slots = new SlotTableSection();
     private final AtomicLong appliedIndex = new AtomicLong();
     private final PartitionSignals signals = new PartitionSignals();
+    private final ApproximateIndexes approximateIndexes = new ApproximateIndexes();
     private final KeywordIndexes keywordIndexes =
             new KeywordIndexes(() -> getSettings().maxMemoryBytes() / 2);
     private final PostingsBudget postingsBudget =
@@ -103,11 +105,11 @@ public final class EngineState implements AutoCloseable {
     }
 
     public long getAllocatedBytes() {
-        return allocators.stream().mapToLong(Allocator::getAllocatedBytes).sum() + keywordIndexes.getByteCount();
+        return allocators.stream().mapToLong(Allocator::getAllocatedBytes).sum() + countSearchIndexBytes();
     }
 
     public long getReservedBytes() {
-        return chunks.getReservedBytes() + keywordIndexes.getByteCount();
+        return chunks.getReservedBytes() + countSearchIndexBytes();
     }
 
     /** Returns what counts towards max-memory, without the {@link Overhead}. */
@@ -139,6 +141,10 @@ public final class EngineState implements AutoCloseable {
 
     public int getDimension() {
         return dimension;
+    }
+
+    public ApproximateIndexes getApproximateIndexes() {
+        return approximateIndexes;
     }
 
     public KeywordIndexes getKeywordIndexes() {
@@ -212,9 +218,14 @@ public final class EngineState implements AutoCloseable {
     public void close() {
         stores.forEach(MemoryStore::close);
         keywordIndexes.close();
+        approximateIndexes.close();
         requestIds.close();
         allocators.forEach(Allocator::close);
         chunks.close();
+    }
+
+    private long countSearchIndexBytes() {
+        return keywordIndexes.getByteCount() + approximateIndexes.getByteCount();
     }
 
     PostingsBudget getPostingsBudget() {

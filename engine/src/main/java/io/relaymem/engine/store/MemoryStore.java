@@ -4,6 +4,7 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import io.relaymem.api.HashSlots;
+import io.relaymem.engine.approximate.ApproximateIndexes;
 import io.relaymem.engine.keyword.KeywordIndexes;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteLog;
@@ -154,6 +155,10 @@ public final class MemoryStore {
 
     public KeywordIndexes getKeywordIndexes() {
         return indexes.keywords();
+    }
+
+    public ApproximateIndexes getApproximateIndexes() {
+        return state.getApproximateIndexes();
     }
 
     public VectorIndex getVectorIndex() {
@@ -415,7 +420,7 @@ public final class MemoryStore {
         return indexes.ids().hashKey(id);
     }
 
-    long hashId(long record) {
+    public long hashId(long record) {
         return indexes.ids().hashItem(record);
     }
 
@@ -507,6 +512,7 @@ public final class MemoryStore {
         namespaces.removeNamespace(namespace);
         Namespace.markDropped(namespace);
         indexes.keywords().removeNamespace(namespace);
+        state.getApproximateIndexes().removeNamespace(namespace);
         namespaces.getChanges().publishChange(namespace, /* isCreation= */ false);
         Totals expired = Totals.ZERO;
         if (Namespace.getExpiryHeader(namespace) != NULL) {

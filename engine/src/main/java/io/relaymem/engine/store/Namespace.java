@@ -143,7 +143,7 @@ public final class Namespace {
         putLong(namespace + SUBTREE_EXPIRY, timeMs);
     }
 
-    static long getIdTable(long namespace) {
+    public static long getIdTable(long namespace) {
         return namespace + ID_TABLE;
     }
 

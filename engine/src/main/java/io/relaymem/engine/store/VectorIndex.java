@@ -82,6 +82,11 @@ public final class VectorIndex {
         return getInt(Namespace.getVectorIndex(namespace) + SLOT_COUNT);
     }
 
+    /** Returns an upper bound of the number of vectors of all types, if the index is enabled. */
+    public static int estimateVectorCount(long namespace) {
+        return mayHaveCompactVectors(namespace) ? Namespace.getMemoryCount(namespace) : getSlotCount(namespace);
+    }
+
     /** Returns the vector along which all are projected: the mean of the first that entered the empty index. */
     public static long getAxis(long namespace) {
         return getVacancyField(namespace, 0) + VACANCIES_BYTES;

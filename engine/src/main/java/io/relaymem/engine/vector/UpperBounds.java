@@ -39,6 +39,15 @@ public final class UpperBounds {
         Arrays.fill(values, count, Math.ceilDiv(count, Long.SIZE) * Long.SIZE, VectorBlock.EXCLUDED);
     }
 
+    /** Makes each of the bounds at least {@code minValue}. */
+    public void raiseValues(float minValue) {
+        float[] bounds = values;
+        int count = Math.min(size, bounds.length);
+        for (int i = 0; i < count; i++) {
+            bounds[i] = Math.max(bounds[i], minValue);
+        }
+    }
+
     /**
      * Returns a threshold that at least {@code minCount} and normally at most {@code maxCount} bounds reach, or {@code
      * minThreshold} if few enough reach that. Bisection has none of the mispredicted branches of a selection heap.

@@ -38,6 +38,7 @@ final class RespRequestParser {
         CREATEDAT(Field.CREATED_AT_MS),
         UPDATEDAT(Field.UPDATED_AT_MS),
         QUERY(Field.QUERY),
+        APPROXIMATE(Field.EXACT),
         EXPIRESAT(Field.EXPIRES_AT_MS);
 
         private final Field field;
@@ -98,7 +99,7 @@ final class RespRequestParser {
         Option option = findOption(arguments, index);
         Field field = option.field;
         int valueIndex = index + 1;
-        if (option != Option.FULL && valueIndex == arguments.getCount()) {
+        if (option != Option.FULL && option != Option.APPROXIMATE && valueIndex == arguments.getCount()) {
             throw RequestErrors.createInvalid(option + " (" + field.getJsonName() + ") needs a value");
         }
         switch (option) {
@@ -113,6 +114,10 @@ final class RespRequestParser {
             case VALUES -> {
                 parseVectorValues(arguments, valueIndex, builder);
                 return valueIndex + 1 + builder.getDimension();
+            }
+            case APPROXIMATE -> {
+                builder.setExact(false);
+                return valueIndex;
             }
             case FULL -> {
                 builder.setWithVector(true);
