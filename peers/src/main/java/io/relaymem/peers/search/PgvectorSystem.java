@@ -26,20 +26,19 @@ final class PgvectorSystem implements SearchSystem {
     private final Queue<Connection> idleConnections = new ConcurrentLinkedQueue<>();
     private final int port = FreePorts.findBasePort();
     private final Process server;
-    private final int efSearch;
+    private final boolean isExact;
 
-    /** With an {@code efSearch} above 0, searches without a filter use an HNSW index. */
-    PgvectorSystem(Path directory, int dimension, String vectorType, int efSearch) throws IOException {
+    /** Unless {@code isExact}, searches without a filter use an HNSW index. */
+    PgvectorSystem(Path directory, int dimension, String vectorType, boolean isExact) throws IOException {
         if (!vectorType.equals("float32")) {
             throw new BenchException("--vector-type must be float32 for pgvector, got " + vectorType);
         }
-        this.efSearch = efSearch;
+        this.isExact = isExact;
         int cpuCount = Runtime.getRuntime().availableProcessors();
         List<String> settings = List.of(
                 "fsync=off",
                 "max_parallel_workers_per_gather=" + (cpuCount - 1),
-                "max_parallel_maintenance_workers=" + (cpuCount - 1),
-                "hnsw.ef_search=" + Math.max(1, efSearch));
+                "max_parallel_maintenance_workers=" + (cpuCount - 1));
         server = new ProcessBuilder(PostgresServer.prepareCommand(directory, port, port, settings))
                 .directory(Files.createDirectories(directory).toFile())
                 .redirectErrorStream(true)
@@ -74,9 +73,28 @@ final class PgvectorSystem implements SearchSystem {
     }
 
     @Override
+    public void deleteRow(int namespace, int id) {
+        runStatement("DELETE FROM memories WHERE namespace = ? AND id = ?", statement -> {
+            statement.setInt(1, namespace);
+            statement.setInt(2, id);
+            statement.execute();
+        });
+    }
+
+    @Override
+    public void setEfSearch(int efSearch) {
+        PostgresServer.executeStatements(port, "ALTER DATABASE postgres SET hnsw.ef_search = " + efSearch);
+        // Each statement takes the first idle connection, and returns it as the last.
+        for (int i = idleConnections.size(); i > 0; i--) {
+            runStatement("SET hnsw.ef_search = " + efSearch, PreparedStatement::execute);
+        }
+    }
+
+    @Override
     public void createIndexes() {
         PostgresServer.executeStatements(port, "CREATE INDEX ON memories (namespace, (metadata->'group'))");
-        if (efSearch > 0) {
+        PostgresServer.executeStatements(port, "CREATE UNIQUE INDEX ON memories (id, namespace)");
+        if (!isExact) {
             PostgresServer.executeStatements(port, "CREATE INDEX ON memories USING hnsw (embedding vector_ip_ops)");
         }
         PostgresServer.executeStatements(port, "VACUUM ANALYZE memories");

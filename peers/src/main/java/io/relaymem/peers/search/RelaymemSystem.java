@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class RelaymemSystem implements SearchSystem {
     private final LocalCluster cluster;
     private final RelaymemClient client;
+    private final boolean isExact;
 
-    RelaymemSystem(Path directory, int dimension, String vectorType, long maxMemoryBytes) {
+    RelaymemSystem(Path directory, int dimension, String vectorType, long maxMemoryBytes, boolean isExact) {
+        this.isExact = isExact;
         cluster = LocalCluster.start(
                 directory,
                 ClusterOptions.builder()
@@ -43,8 +45,13 @@ final class RelaymemSystem implements SearchSystem {
     }
 
     @Override
+    public void deleteRow(int namespace, int id) {
+        client.write("n" + namespace, Change.forget(Integer.toString(id)));
+    }
+
+    @Override
     public List<Integer> searchMemories(int namespace, float[] vector, @Nullable Integer group) {
-        Query query = Query.search(vector).withLimit(RESULT_COUNT);
+        Query query = Query.search(vector).withLimit(RESULT_COUNT).withExact(isExact);
         return client
                 .recall(
                         "n" + namespace,

@@ -1,5 +1,6 @@
 package io.relaymem.peers.search;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.FormatMethod;
 import io.relaymem.bench.BenchException;
 import io.relaymem.bench.measure.ResourceMonitor;
@@ -34,7 +35,9 @@ import picocli.CommandLine.Spec;
         description = "Load relaymem or pgvector, and time searches with and without a filter that matches 0.1%%.")
 public final class SearchCommand implements Callable<Integer> {
     private static final int BATCH_BYTES = 256 << 10;
-    private static final int CHECKED_QUERY_COUNT = 10;
+    private static final int EXACT_CHECKED_COUNT = 10;
+    private static final int APPROXIMATE_CHECKED_COUNT = 200;
+    private static final double MAX_IDLE_CPU_SECONDS = 0.25;
 
     /** The systems that it can start. */
     enum Product {
@@ -58,10 +61,20 @@ public final class SearchCommand implements Callable<Integer> {
     private String vectorType = "float32";
 
     @Option(
-            names = "--ef-search",
-            paramLabel = "COUNT",
-            description = "Above 0, pgvector builds and uses an HNSW index.")
-    private int efSearch;
+            names = "--vectors",
+            paramLabel = "SOURCE",
+            description =
+                    "clusters (those of the workload steady), topics (like sentence embeddings), or a file of float32 rows.")
+    private String vectorSource = "clusters";
+
+    @Option(names = "--approximate", description = "Use \"exact\": false or an HNSW index, and omit the filter.")
+    private boolean isApproximate;
+
+    @Option(names = "--ef-search", paramLabel = "COUNT", split = ",", description = "For the HNSW index, for each run.")
+    private int[] efSearchValues = {40, 100, 200};
+
+    @Option(names = "--writes", paramLabel = "RATE", description = "Writes a second during the searches.")
+    private int writesPerSecond;
 
     @Option(names = "--clients", paramLabel = "COUNT", split = ",", description = "Searches in flight, for each run.")
     private int[] clientCounts = {1, 16};
@@ -83,7 +96,7 @@ public final class SearchCommand implements Callable<Integer> {
                 .anyMatch(count -> count < 1)) {
             throw new BenchException("--namespaces, --memories, --clients and --duration must be positive");
         }
-        SearchData data = new SearchData(dimension, memoryCount);
+        SearchData data = new SearchData(vectorSource, dimension, namespaceCount, memoryCount);
         Path directory = Files.createTempDirectory("relaymem-peer-");
         try (SearchSystem system = startSystem(directory.resolve("system"))) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopSystem(system, directory)));
@@ -92,8 +105,12 @@ public final class SearchCommand implements Callable<Integer> {
             printLine(
                     "Loaded %,d x %,d x %d in %.0f s",
                     namespaceCount, memoryCount, dimension, (System.nanoTime() - startNanos) / 1e9);
-            timeSearches(system, data, /* isFiltered= */ false);
-            timeSearches(system, data, /* isFiltered= */ true);
+            if (isApproximate) {
+                timeApproximateSearches(system, data);
+            } else {
+                timeSearches(system, data, "No filter", findAnswers(data, EXACT_CHECKED_COUNT, false), false);
+                timeSearches(system, data, "0.1% filter", findAnswers(data, EXACT_CHECKED_COUNT, true), true);
+            }
             printLine(
                     "The servers' processes have %,d MiB resident",
                     new ResourceMonitor(system::listProcessIds).sampleUsage().targetResidentBytes() >> 20);
@@ -114,8 +131,8 @@ public final class SearchCommand implements Callable<Integer> {
     private SearchSystem startSystem(Path directory) throws IOException {
         long maxMemoryBytes = (200L << 20) + (long) namespaceCount * memoryCount * (dimension * Float.BYTES + 400);
         return product == Product.RELAYMEM
-                ? new RelaymemSystem(directory, dimension, vectorType, maxMemoryBytes)
-                : new PgvectorSystem(directory, dimension, vectorType, efSearch);
+                ? new RelaymemSystem(directory, dimension, vectorType, maxMemoryBytes, !isApproximate)
+                : new PgvectorSystem(directory, dimension, vectorType, !isApproximate);
     }
 
     private void loadMemories(SearchSystem system, SearchData data) {
@@ -133,40 +150,90 @@ public final class SearchCommand implements Callable<Integer> {
         system.createIndexes();
     }
 
-    private void timeSearches(SearchSystem system, SearchData data, boolean isFiltered) {
-        var _ = runClients(
-                system, data, isFiltered, Arrays.stream(clientCounts).max().orElse(1));
-        double recall = measureRecall(system, data, isFiltered);
+    /** A node builds its index after its first approximate search, so this repeats searches until the servers are idle without them. */
+    private void waitForBackgroundIndexes(SearchSystem system, SearchData data) {
         ResourceMonitor monitor = new ResourceMonitor(system::listProcessIds);
-        for (int clientCount : clientCounts) {
-            double startCpuSeconds = monitor.readCpuSecondsWithoutCompilers();
-            long startNanos = System.nanoTime();
-            long[] nanos = runClients(system, data, isFiltered, clientCount);
-            double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
-            printLine(
-                    "%s, %d clients: median %.2f ms, p99 %.2f ms, %,.0f searches/s, %,.0f us of the servers' CPU for each, recall %.2f",
-                    isFiltered ? "0.1% filter" : "No filter",
-                    clientCount,
-                    nanos[nanos.length / 2] / 1e6,
-                    nanos[(int) (nanos.length * 0.99)] / 1e6,
-                    nanos.length / elapsedSeconds,
-                    (monitor.readCpuSecondsWithoutCompilers() - startCpuSeconds) * 1e6 / nanos.length,
-                    recall);
+        long startNanos = System.nanoTime();
+        for (int busySeconds = 2; busySeconds > 1; ) {
+            var _ = runClients(system, data, false, getMaxClientCount());
+            for (busySeconds = 0; measureCpuOfOneSecond(monitor) > MAX_IDLE_CPU_SECONDS; ) {
+                busySeconds++;
+            }
+        }
+        printLine("Warmed up in %.0f s", (System.nanoTime() - startNanos) / 1e9);
+    }
+
+    private static double measureCpuOfOneSecond(ResourceMonitor monitor) {
+        double startCpuSeconds = monitor.readCpuSecondsWithoutCompilers();
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+        return monitor.readCpuSecondsWithoutCompilers() - startCpuSeconds;
+    }
+
+    private int getMaxClientCount() {
+        return Arrays.stream(clientCounts).max().orElse(1);
+    }
+
+    private void timeApproximateSearches(SearchSystem system, SearchData data) {
+        List<List<Integer>> answers = findAnswers(data, APPROXIMATE_CHECKED_COUNT, false);
+        if (product == Product.RELAYMEM) {
+            waitForBackgroundIndexes(system, data);
+            timeSearches(system, data, "Approximate", answers, false);
+            return;
+        }
+        for (int efSearch : efSearchValues) {
+            system.setEfSearch(efSearch);
+            timeSearches(system, data, "ef_search " + efSearch, answers, false);
         }
     }
 
-    private double measureRecall(SearchSystem system, SearchData data, boolean isFiltered) {
-        double foundCount = 0;
-        int expectedCount = 0;
-        for (int seed = 0; seed < CHECKED_QUERY_COUNT; seed++) {
-            List<Integer> expected =
-                    data.findNearestIds(seed % namespaceCount, data.createQuery(seed), selectGroup(seed, isFiltered));
-            foundCount += searchOnce(system, data, seed, isFiltered).stream()
-                    .filter(expected::contains)
-                    .count();
-            expectedCount += expected.size();
+    private void timeSearches(
+            SearchSystem system, SearchData data, String label, List<List<Integer>> answers, boolean isFiltered) {
+        try (ConcurrentWrites writes = new ConcurrentWrites(system, data, writesPerSecond)) {
+            var _ = runClients(system, data, isFiltered, getMaxClientCount());
+            double recall = measureRecall(system, data, answers, isFiltered);
+            ResourceMonitor monitor = new ResourceMonitor(system::listProcessIds);
+            for (int clientCount : clientCounts) {
+                double startCpuSeconds = monitor.readCpuSecondsWithoutCompilers();
+                long startWriteCount = writes.getWriteCount();
+                long startNanos = System.nanoTime();
+                long[] nanos = runClients(system, data, isFiltered, clientCount);
+                double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
+                printLine(
+                        "%s, %d clients: median %.2f ms, p99 %.2f ms, %,.0f searches/s, %,.0f writes/s, %,.0f us of the servers' CPU for each search, recall %.3f",
+                        label,
+                        clientCount,
+                        nanos[nanos.length / 2] / 1e6,
+                        nanos[(int) (nanos.length * 0.99)] / 1e6,
+                        nanos.length / elapsedSeconds,
+                        (writes.getWriteCount() - startWriteCount) / elapsedSeconds,
+                        (monitor.readCpuSecondsWithoutCompilers() - startCpuSeconds) * 1e6 / nanos.length,
+                        recall);
+            }
         }
-        return foundCount / expectedCount;
+    }
+
+    /** Returns the right answers to the queries with the first {@code count} seeds. */
+    private List<List<Integer>> findAnswers(SearchData data, int count, boolean isFiltered) {
+        if (namespaceCount == 1 && !isFiltered) {
+            return data.findNearestIds(
+                    0, IntStream.range(0, count).mapToObj(data::createQuery).toList(), null);
+        }
+        return IntStream.range(0, count)
+                .mapToObj(seed -> data.findNearestIds(
+                                seed % namespaceCount, List.of(data.createQuery(seed)), selectGroup(seed, isFiltered))
+                        .getFirst())
+                .toList();
+    }
+
+    private double measureRecall(
+            SearchSystem system, SearchData data, List<List<Integer>> answers, boolean isFiltered) {
+        double foundCount = 0;
+        for (int seed = 0; seed < answers.size(); seed++) {
+            foundCount += searchOnce(system, data, seed, isFiltered).stream()
+                    .filter(answers.get(seed)::contains)
+                    .count();
+        }
+        return foundCount / answers.stream().mapToInt(List::size).sum();
     }
 
     /** Returns the sorted latencies. */

@@ -17,7 +17,12 @@ interface SearchSystem extends AutoCloseable {
 
     void storeRows(int namespace, List<Row> rows);
 
+    void deleteRow(int namespace, int id);
+
     default void createIndexes() {}
+
+    /** Sets pgvector's {@code hnsw.ef_search} for later searches, while none is running. */
+    default void setEfSearch(int efSearch) {}
 
     /** Returns the ids of the nearest memories, after receiving their texts and metadata. With a {@code group}, only its memories count. */
     List<Integer> searchMemories(int namespace, float[] vector, @Nullable Integer group);
