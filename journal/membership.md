@@ -79,4 +79,4 @@ Two more wrong guesses:
 
 - With seven members no id is free, so a node cannot be moved without removing it first.
 - The random runs do not combine membership changes with replacements, restores or digest differences.
-- Exclusion of silent nodes is not built. It would be a second mask in `Membership`, a rule in `Quorum`, and part of `BarrierVoters` and the reports' context.
+- The [exclusion of silent nodes](exclusion.md) was built later, on these rules.

@@ -18,6 +18,7 @@ import io.relaymem.consensus.lease.LeaseRules;
 import io.relaymem.consensus.log.CommittedEntryConflictException;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.MembershipChange;
+import io.relaymem.consensus.membership.ExclusionProposer;
 import io.relaymem.consensus.membership.MembershipProposer;
 import io.relaymem.consensus.membership.MembershipRequests;
 import io.relaymem.consensus.message.Envelope;
@@ -92,6 +93,7 @@ public final class Replica {
     private final ClusterUpgrade upgrade;
     private final MembershipProposer membershipProposer;
     private final MembershipRequests membershipRequests;
+    private final ExclusionProposer exclusions;
     private final Rejoin rejoin;
     private final Applier applier;
     private final SlotReads slotReads;
@@ -131,6 +133,7 @@ public final class Replica {
 
         membershipProposer =
                 new MembershipProposer(state, peers, raftLeader, () -> transferLeadership(Layer.RAFT, _ -> true));
+        exclusions = new ExclusionProposer(state, raftLeader, membershipProposer);
         controlRequests =
                 new ControlRequests(state, this::getLeader, this::isHandoffReady, membershipProposer::proposeChange);
         digests = new DigestTable(state, controlRequests);
@@ -364,6 +367,11 @@ public final class Replica {
         membershipProposer.proposeChange(change);
     }
 
+    /** Appends the next step towards the exclusion of {@code targetMask} if this node leads and the step is safe now. */
+    public void proposeExclusion(int targetMask) {
+        membershipProposer.proposeExclusion(targetMask);
+    }
+
     /** Moves the write authority to {@code targetId}, or to any other node if that is {@link ClusterView#NO_NODE}. */
     public void requestTransfer(int targetId, Consumer<MaintenanceOutcome> callback) {
         transfers.submitCommand(targetId, views.getView(), callback);
@@ -569,6 +577,7 @@ public final class Replica {
         upgrade.runTimers(nowNanos);
         membershipRequests.runTimers(nowNanos);
         membershipProposer.promoteLearner();
+        exclusions.proposeExclusion(nowNanos);
         transfers.requestTransfers(views.getView());
         snapshots.runTimers(nowNanos);
         writes.expireWrites(views.getView(), nowNanos);

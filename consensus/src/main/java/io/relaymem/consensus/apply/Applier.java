@@ -185,7 +185,9 @@ public final class Applier {
                         .reportEvent(
                                 ReplicaListener.Event.MEMBERSHIP_CHANGED,
                                 "voters=" + change.next().listVoters() + " learners="
-                                        + change.next().listLearners());
+                                        + change.next().listLearners() + " excluded="
+                                        + change.next().listExcluded() + " allowsRecovery="
+                                        + change.next().exclusion().allowsRecovery());
                 replacements.mergeGenerations(change.generations());
             }
             case RAFT_ENABLED -> applied.enableRaft();

@@ -9,6 +9,7 @@ package io.relaymem.consensus.config;
  * @param holdNanos how long a write waits for a leader, and a recall for its barrier
  * @param unverifiedDelayNanos how long an unverified node acts as stale after its start
  * @param migrationNanos how long a migration step may take
+ * @param exclusionNanos the silence after which the leader excludes a voter; longer than a restart, because each change delays recalls
  */
 public record Timeouts(
         long heartbeatNanos,
@@ -16,7 +17,8 @@ public record Timeouts(
         long leaseNanos,
         long holdNanos,
         long unverifiedDelayNanos,
-        long migrationNanos) {
+        long migrationNanos,
+        long exclusionNanos) {
     private static final long MILLISECOND = 1_000_000;
 
     public static Timeouts createDefault(long leaseMs) {
@@ -26,7 +28,13 @@ public record Timeouts(
                 leaseMs * MILLISECOND,
                 1_000 * MILLISECOND,
                 5_000 * MILLISECOND,
-                15_000 * MILLISECOND);
+                15_000 * MILLISECOND,
+                Long.MAX_VALUE);
+    }
+
+    public Timeouts withExclusionNanos(long value) {
+        return new Timeouts(
+                heartbeatNanos, electionNanos, leaseNanos, holdNanos, unverifiedDelayNanos, migrationNanos, value);
     }
 
     /** Returns how long an acknowledgement or a peer's report counts as recent, and how long an fsync may take. */

@@ -8,6 +8,7 @@ import io.relaymem.consensus.replication.Leader;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaState;
+import io.relaymem.consensus.view.Exclusion;
 import io.relaymem.consensus.view.Membership;
 
 /** The leader's rules for a change of the membership, and the promotion of learners. See journal/membership.md. */
@@ -20,11 +21,15 @@ public final class MembershipProposer {
     private final Leader leader;
     private final Runnable resignation;
 
+    /** Until this time, a change of the nodes is about to be repeated, and a new recovery quorum would delay it again. */
+    private long changeWaitEndNanos;
+
     public MembershipProposer(ReplicaState state, PeerTable peers, Leader leader, Runnable resignation) {
         this.state = state;
         this.peers = peers;
         this.leader = leader;
         this.resignation = resignation;
+        this.changeWaitEndNanos = state.getContext().getNowNanos();
     }
 
     /** Appends {@code change} if it is safe now. Otherwise its sender repeats it. */
@@ -35,12 +40,33 @@ public final class MembershipProposer {
                 || !leader.hasCurrentMajority(next)) {
             return;
         }
-        if (next.isVoter(state.getContext().getNodeId())) {
+        if (state.getMembership().exclusion().allowsRecovery()) {
+            // A recovery quorum need not meet a majority of other voters.
+            changeWaitEndNanos = state.getContext().getNowNanos()
+                    + state.getContext().getTimeouts().getContactNanos();
+            proposeExclusion(0);
+        } else if (next.isVoter(state.getContext().getNodeId())) {
             leader.appendMembershipChange(change);
         } else {
             // The successor appends the change, so no leader is ever outside its own configuration.
             resignation.run();
         }
+    }
+
+    /** Appends the next step towards the exclusion of the one or two voters in {@code targetMask}, or of none, if that is safe now. */
+    public void proposeExclusion(int targetMask) {
+        Membership membership = state.getMembership();
+        Membership next = membership.withExclusion(membership.exclusion().stepTowards(targetMask));
+        if (!membership.exclusion().hasReached(targetMask)
+                && membership.countVoters() == Exclusion.VOTER_COUNT
+                && mayChangeMembership()
+                && leader.hasCurrentMajority(next)) {
+            leader.appendMembershipChange(new MembershipChange(next, Generations.INITIAL));
+        }
+    }
+
+    boolean isChangeWaiting(long nowNanos) {
+        return nowNanos - changeWaitEndNanos < 0;
     }
 
     /** Promotes a learner that is current and caught up. */

@@ -112,7 +112,7 @@ public sealed interface Message {
     /**
      * Answers a {@link Barrier}. Only a leader that has committed an entry of its epoch sets {@code leaderCommit}.
      *
-     * @param voterMask the voters of the sender's latest durable membership, or 0 for those of the initial one
+     * @param voterMask the voters of the sender's latest durable membership, and in the second byte the excluded ones; 0 for the initial one
      */
     record BarrierReply(
             long roundId,

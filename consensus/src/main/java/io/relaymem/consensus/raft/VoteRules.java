@@ -1,5 +1,6 @@
 package io.relaymem.consensus.raft;
 
+import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.election.ElectionRules;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
@@ -36,10 +37,14 @@ public final class VoteRules implements ElectionRules {
         return true;
     }
 
-    /** The lease holder campaigns last, so that one failure does not remove the leaders of both layers. */
+    /** The lease holder campaigns last, so that one failure does not remove the leaders of both layers. So does an excluded voter, which could not commit with a recovery quorum. */
     @Override
     public long getCampaignDelayNanos() {
-        return state.isLeader(Layer.LEGACY) ? state.getContext().getTimeouts().electionNanos() : 0;
+        Timeouts timeouts = state.getContext().getTimeouts();
+        if (state.getMembership().isExcluded(state.getContext().getNodeId())) {
+            return timeouts.getContactNanos() + timeouts.electionNanos();
+        }
+        return state.isLeader(Layer.LEGACY) ? timeouts.electionNanos() : 0;
     }
 
     @Override

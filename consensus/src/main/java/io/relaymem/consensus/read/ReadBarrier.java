@@ -188,7 +188,7 @@ public final class ReadBarrier {
                 quorum.remove(nodeId);
             }
         }
-        return quorum.isReached();
+        return quorum.removeExcluded().isReached();
     }
 
     /** Only a history's first entry loses indexes, and no recall waits for that one, so one check suffices. */

@@ -28,6 +28,9 @@ final class Acknowledgements {
     /** By node, when the leader sent the latest request that it answered, with or without a matching log. */
     private final long[] presenceNanos;
 
+    /** Like {@link #presenceNanos}, but a discarded reply stays, so that a rejoin does not look like silence. */
+    private final long[] answerNanos;
+
     /** When the leader last heard of a new unverified disk. An earlier answer may precede a promise that the disk lost. */
     private long unverifiedSinceNanos;
 
@@ -39,6 +42,7 @@ final class Acknowledgements {
         this.log = log;
         this.presenceNanos = new long[ReplicaConfig.MAX_NODE_COUNT];
         Arrays.fill(presenceNanos, electedNanos);
+        this.answerNanos = presenceNanos.clone();
         this.unverifiedSinceNanos = electedNanos;
         this.quorumContactNanos = electedNanos;
         this.currentMajorityContactNanos = electedNanos;
@@ -62,6 +66,7 @@ final class Acknowledgements {
     /** Records an answer in the leader's epoch to a request from {@code sentNanos}. */
     void addPresence(int nodeId, long sentNanos) {
         presenceNanos[nodeId - 1] = Math.max(presenceNanos[nodeId - 1], sentNanos);
+        answerNanos[nodeId - 1] = Math.max(answerNanos[nodeId - 1], sentNanos);
         advanceContact(sentNanos);
         for (Acknowledgement candidate : latest) {
             advanceContact(candidate.sentNanos);
@@ -80,13 +85,13 @@ final class Acknowledgements {
                 quorum.add(nodeId, progress.status);
             }
         });
-        return quorum.isReached();
+        return isSufficient(quorum);
     }
 
     private void advanceContact(long sentNanos) {
         if (sentNanos - currentMajorityContactNanos > 0) {
             Quorum quorum = countSince(sentNanos);
-            if (quorum.isReached()) {
+            if (isSufficient(quorum)) {
                 quorumContactNanos = Math.max(quorumContactNanos, sentNanos);
             }
             if (quorum.hasCurrentMajority()) {
@@ -109,6 +114,10 @@ final class Acknowledgements {
             }
         }
         return quorumIndex;
+    }
+
+    long getAnswerNanos(int nodeId) {
+        return answerNanos[nodeId - 1];
     }
 
     Acknowledgement getLatest(int nodeId) {
@@ -152,7 +161,14 @@ final class Acknowledgements {
                 quorum.add(acknowledgement.nodeId, DiskStatus.STALE);
             }
         }
-        return quorum.isReached();
+        return isSufficient(quorum);
+    }
+
+    /** A recovery quorum elects a successor without an excluded leader, which must therefore count no disk that may be old. */
+    private boolean isSufficient(Quorum quorum) {
+        return context.getMembership().isExcluded(context.getNodeId())
+                ? quorum.hasCurrentMajority()
+                : quorum.isReached();
     }
 
     /** Without this bound, two old disks, one after the other, could complete one quorum. */

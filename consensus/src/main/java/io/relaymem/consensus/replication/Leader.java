@@ -227,6 +227,11 @@ public final class Leader {
                         < context.getTimeouts().electionNanos();
     }
 
+    /** Returns when this leader sent the latest request that {@code nodeId} has answered, or the time of its election. */
+    public long getAnswerNanos(int nodeId) {
+        return acknowledgements.getAnswerNanos(nodeId);
+    }
+
     /** Returns the latest time since which a majority of current nodes has durably acknowledged this leader. */
     public long getQuorumContactNanos() {
         return acknowledgements.getCurrentMajorityContactNanos();

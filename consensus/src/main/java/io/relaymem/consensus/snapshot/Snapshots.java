@@ -267,7 +267,7 @@ public final class Snapshots implements StorageCommands {
                 state.getContext().ports().stateMachine().getWallOffsetMs(),
                 applied.getNumbering(),
                 applied.getClusterVersion(),
-                applied.getMembership().revision() == 0 ? null : applied.getMembership(),
+                applied.getMembership().isInitial() ? null : applied.getMembership(),
                 applied.getHistory());
         Consumer<CompactionOutcome> backup = backupCallback;
         backupCallback = null;

@@ -5,9 +5,13 @@ import io.relaymem.consensus.view.Membership;
 
 /**
  * Counts distinct voters by status. A quorum is a majority of current voters, or all voters if a majority plus one of them are
- * not stale. Any unverified disk may be old, so an absent node may hold the only copy of a promise.
+ * not stale. Any unverified disk may be old, so an absent node may hold the only copy of a promise. An
+ * {@link io.relaymem.consensus.view.Exclusion} restricts the first kind, and adds the recovery quorum.
  */
 public final class Quorum {
+    /** Two included voters meet every quorum that misses at most one of them. */
+    public static final int RECOVERY_CURRENT_COUNT = 2;
+
     private final Membership membership;
     private final int majority;
     private final int nodeCount;
@@ -46,7 +50,9 @@ public final class Quorum {
     }
 
     public boolean isReached() {
-        return hasCurrentMajority() || (Integer.bitCount(presentNodes) == nodeCount && hasRequiredDisks());
+        return hasCurrentMajority()
+                || (Integer.bitCount(presentNodes) == nodeCount && hasRequiredDisks())
+                || isRecoveryQuorum();
     }
 
     /** Returns whether enough nodes are not stale for a quorum of all. */
@@ -55,6 +61,26 @@ public final class Quorum {
     }
 
     public boolean hasCurrentMajority() {
-        return Integer.bitCount(currentNodes) >= majority;
+        return Integer.bitCount(currentNodes) >= majority && meetsEveryRecoveryQuorum();
+    }
+
+    /** Removes the excluded voters, whose replies count in no read barrier. */
+    public Quorum removeExcluded() {
+        for (int mask = membership.exclusion().nodeMask(); mask != 0; mask &= mask - 1) {
+            remove(Integer.numberOfTrailingZeros(mask));
+        }
+        return this;
+    }
+
+    private boolean meetsEveryRecoveryQuorum() {
+        return membership.exclusion().nodeMask() == 0
+                || Integer.bitCount(membership.getIncludedMask() & ~currentNodes) < RECOVERY_CURRENT_COUNT;
+    }
+
+    /** All included voters, none of them stale and two of them current. */
+    private boolean isRecoveryQuorum() {
+        return membership.exclusion().allowsRecovery()
+                && (membership.getIncludedMask() & ~qualifiedNodes) == 0
+                && Integer.bitCount(membership.getIncludedMask() & currentNodes) >= RECOVERY_CURRENT_COUNT;
     }
 }

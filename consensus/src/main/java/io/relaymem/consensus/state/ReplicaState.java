@@ -214,9 +214,10 @@ public final class ReplicaState {
         return durableMembership;
     }
 
-    /** Returns the durable voters as a {@link io.relaymem.consensus.message.Message.BarrierReply} names them. */
+    /** Returns the durable voters and their exclusion as a {@link io.relaymem.consensus.message.Message.BarrierReply} names them. */
     public int getReportedVoterMask() {
-        int voterMask = durableMembership.voterMask();
+        int voterMask =
+                durableMembership.voterMask() | (durableMembership.exclusion().nodeMask() << Byte.SIZE);
         return voterMask == context.config().getInitialMembership().voterMask() ? 0 : voterMask;
     }
 

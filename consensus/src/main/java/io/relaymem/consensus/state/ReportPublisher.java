@@ -177,6 +177,7 @@ public final class ReportPublisher {
                         || (!state.getApplied().hasFence() && holdsUnappliedJump(Layer.LEGACY)));
         return !mayHoldUnappliedJump
                 && state.getDurableMembership().isVoter(state.getContext().getNodeId())
+                && !state.getDurableMembership().isExcluded(state.getContext().getNodeId())
                 && state.getDurableLegacyStatus() == DiskStatus.CURRENT
                 && state.getHardState().legacyStatus() == DiskStatus.CURRENT
                 && !state.isQuarantined()

@@ -180,7 +180,7 @@ public final class ViewPublisher {
                 quorum.add(nodeId, DiskStatus.CURRENT);
             }
         }
-        return quorum.hasCurrentMajority();
+        return quorum.removeExcluded().hasCurrentMajority();
     }
 
     /** Until the fence, a handoff needs a quorum of seals as well as one in Raft. */
@@ -194,6 +194,19 @@ public final class ViewPublisher {
         return layer == Layer.RAFT && state.getFence() == null ? findQuorumProblem(Layer.LEGACY, nowNanos) : null;
     }
 
+    private static String describeExclusion(Membership membership) {
+        if (membership.exclusion().nodeMask() == 0) {
+            return "";
+        }
+        return " (the nodes %s are excluded, so the current ones may miss only one of %s%s)"
+                .formatted(
+                        membership.listExcluded(),
+                        membership.listIncluded(),
+                        membership.exclusion().allowsRecovery()
+                                ? "; two current ones suffice if the rest of those are present and not stale"
+                                : "");
+    }
+
     private String describeQuorumProblem(Layer layer, long nowNanos) {
         int majority = context.getMembership().getMajority();
         StringBuilder text = new StringBuilder("a quorum needs ")
@@ -202,7 +215,8 @@ public final class ViewPublisher {
                 .append(context.getMembership().countVoters())
                 .append(" nodes with ")
                 .append(Quorum.countRequiredDisks(context.getMembership()))
-                .append(" that are not stale");
+                .append(" that are not stale")
+                .append(describeExclusion(context.getMembership()));
         List<Integer> voterIds = context.getMembership().listVoters();
         for (int nodeId : voterIds) {
             text.append(nodeId == voterIds.getFirst() ? ": node " : ", node ")

@@ -48,13 +48,15 @@ public final class NodeWarnings {
         return warnings;
     }
 
-    /** A rebooted node counts only in a larger quorum, so it cannot restore the one that its stop has ended. */
+    /** A rebooted node counts only in a larger quorum, so it restores the one that its stop has ended only once the absent nodes are excluded. */
     public static Optional<String> findQuorumWarning(NodeConfig config, ClusterView view, Membership membership) {
         return membership.countVoters() > 1
                         && view.servesRecalls()
                         && !view.hasMajorityWithout(config.nodeId(), membership)
-                ? Optional.of(
-                        "is needed for the quorum: if its machine reboots, the cluster stays down until another current node or all nodes return")
+                ? Optional.of("is needed for the quorum: if its machine reboots, the cluster stays down until "
+                        + (membership.exclusion().allowsRecovery()
+                                ? "5 s after its start"
+                                : "another current node or all nodes return"))
                 : Optional.empty();
     }
 }

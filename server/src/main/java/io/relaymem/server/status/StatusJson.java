@@ -153,7 +153,11 @@ public final class StatusJson {
     private static void putMembership(ObjectNode target, Membership membership) {
         membership.listVoters().forEach(target.putArray("voters")::add);
         membership.listLearners().forEach(target.putArray("learners")::add);
-        target.putArray("excluded");
+        ArrayNode excluded = target.putArray("excluded");
+        // The steps before and after that state take milliseconds, and a reboot during them is not covered.
+        if (membership.exclusion().allowsRecovery()) {
+            membership.listExcluded().forEach(excluded::add);
+        }
     }
 
     private static void putRestore(ObjectNode status, @Nullable RestoreStatus restore) {

@@ -127,8 +127,7 @@ final class Faults implements ClusterObserver {
     /** Reboots {@code node} with the last copy of its disk, and may wipe or restore that of another, within the bound. */
     void loseRecentPromises(SimulatedNode node) {
         if (!getImages(node).isEmpty() && bound.permitsAlteration(node)) {
-            node.getDisk().restoreImage(getImages(node).getLast());
-            node.restartProcess(CrashKind.REBOOT);
+            rebootNode(node, true);
         }
         if (random.nextBoolean()) {
             SimulatedNode other = schedule.drawNode();
@@ -138,6 +137,14 @@ final class Faults implements ClusterObserver {
                 restoreOldDisk(other);
             }
         }
+    }
+
+    /** Reboots {@code node}; if {@code hasOldDisk} and the bound permits it, with the last copy of its disk. */
+    void rebootNode(SimulatedNode node, boolean hasOldDisk) {
+        if (hasOldDisk && bound.permitsAlteration(node)) {
+            node.getDisk().restoreImage(getImages(node).getLast());
+        }
+        node.restartProcess(CrashKind.REBOOT);
     }
 
     /** Cuts off a minority that includes {@code node}. */

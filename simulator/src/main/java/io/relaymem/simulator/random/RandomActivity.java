@@ -1,6 +1,7 @@
 package io.relaymem.simulator.random;
 
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.view.Exclusion;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.event.SeededRandom;
@@ -25,6 +26,7 @@ public final class RandomActivity {
     private @Nullable HostFaults hostFaults;
     private @Nullable UpgradeFaults upgradeFaults;
     private @Nullable MembershipFaults membershipFaults;
+    private @Nullable ExclusionFaults exclusionFaults;
     private Runnable lateRetries = () -> {};
 
     public RandomActivity(Script script) {
@@ -86,6 +88,14 @@ public final class RandomActivity {
         schedule.preferMembers();
     }
 
+    /** Replaces the migration commands by {@link ExclusionFaults}. {@code rebootRate} is per 1,000 changes of the membership. */
+    void enableExclusionFaults(int rebootRate) {
+        exclusionFaults = new ExclusionFaults(script, schedule, faults, rebootRate);
+        cluster.addObserver(exclusionFaults);
+        workload.setOperator(exclusionFaults::proposeRandomExclusion);
+        schedule.preferIncludedVoters();
+    }
+
     /** Adds the {@link HostFaults} to the faults that this run can draw. */
     public void enableHostFaults(long seed) {
         hostFaults = new HostFaults(cluster, new SeededRandom(~seed), schedule, diskFaultBound);
@@ -107,6 +117,15 @@ public final class RandomActivity {
                 faults.saveDiskImage(schedule.drawNode());
             }
             runCoarseStep();
+        }
+    }
+
+    /** Runs up to {@code episodeCount} {@link ExclusionEpisodes} in a cluster of five. */
+    void runExclusionEpisodes(int episodeCount) {
+        ExclusionEpisodes episodes = new ExclusionEpisodes(script, schedule, diskFaultBound);
+        int remainingCount = episodeCount;
+        while (remainingCount > 0 && episodes.runEpisode()) {
+            remainingCount--;
         }
     }
 
@@ -153,6 +172,9 @@ public final class RandomActivity {
         if (membershipFaults != null) {
             membershipFaults.stopDiskFaults();
         }
+        if (exclusionFaults != null) {
+            exclusionFaults.stopReboots();
+        }
         schedule.cancelActions();
         LivenessCheck check = new LivenessCheck(script).endFaults();
         if (!check.hasQualifiedQuorum(cluster.getNodes())) {
@@ -161,6 +183,16 @@ public final class RandomActivity {
         }
         if (membershipFaults != null) {
             membershipFaults.waitUntilSettled();
+        }
+        if (exclusionFaults != null) {
+            // A silence that has just ended can still cause an exclusion, which changes the minorities that may fail.
+            check.requireProgress();
+            exclusionFaults.waitUntilSettled();
+            if (cluster.getNodes().size() == Exclusion.VOTER_COUNT && random.nextBoolean()) {
+                exclusionFaults.requireRecovery(check);
+                check.endFaults().requireProgress();
+                return true;
+            }
         }
         if (digestDifference != null) {
             digestDifference.resolveDifference(check);

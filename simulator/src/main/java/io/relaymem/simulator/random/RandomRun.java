@@ -30,6 +30,7 @@ public final class RandomRun {
     private static final int CONNECTION_SEED_INTERVAL = 199;
     private static final int MOVE_SEED_INTERVAL = 97;
     private static final int MEMBERSHIP_SEED_INTERVAL = 19;
+    private static final int EXCLUSION_SEED_INTERVAL = 29;
 
     /** What a run did. {@code failure} is null if it passed. */
     public record Result(
@@ -105,6 +106,9 @@ public final class RandomRun {
                 }
                 if (Math.floorMod(seed, MEMBERSHIP_SEED_INTERVAL) == 0) {
                     MembershipRun.runSeed(seed, tracer);
+                }
+                if (Math.floorMod(seed, EXCLUSION_SEED_INTERVAL) == 0) {
+                    var _ = ExclusionRun.runSeed(seed, tracer);
                 }
                 if (Math.floorMod(seed, MOVE_SEED_INTERVAL) == 0) {
                     var _ = RandomMoves.runSeed(seed, tracer);

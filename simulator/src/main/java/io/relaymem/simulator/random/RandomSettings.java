@@ -67,7 +67,8 @@ final class RandomSettings {
                 random.drawChoice(1, 1, 2, 4) * electionNanos,
                 random.drawChoice(1, 3) * electionNanos,
                 random.drawChoice(0, 0, 1, 5) * electionNanos,
-                random.drawChoice(4, 10, 30) * electionNanos);
+                random.drawChoice(4, 10, 30) * electionNanos,
+                ClusterSettings.DEFAULT.timeouts().exclusionNanos());
     }
 
     private static LogLimits drawLogLimits(SeededRandom random) {

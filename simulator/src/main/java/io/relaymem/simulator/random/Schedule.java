@@ -15,6 +15,7 @@ final class Schedule {
     private final SeededRandom random;
     private int generation;
     private boolean prefersMembers;
+    private boolean prefersIncludedVoters;
 
     Schedule(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -52,6 +53,11 @@ final class Schedule {
         prefersMembers = true;
     }
 
+    /** Makes groups often consist of the voters that an exclusion includes, or of the excluded ones and their partners. */
+    void preferIncludedVoters() {
+        prefersIncludedVoters = true;
+    }
+
     SimulatedNode drawNode() {
         return random.drawElement(prefersMembers && random.drawEvent(800) ? cluster.getNodes() : cluster.getMachines());
     }
@@ -68,10 +74,19 @@ final class Schedule {
 
     /** Returns {@code size} distinct machine ids that include {@code member}. */
     int[] drawGroup(SimulatedNode member, int size) {
+        List<Integer> excludedIds = cluster.getMembership().listExcluded();
+        if (prefersIncludedVoters && !excludedIds.isEmpty() && random.drawEvent(600)) {
+            Set<Integer> group = new LinkedHashSet<>(List.of(member.getId()));
+            group.addAll(random.drawEvent(700) ? cluster.getMembership().listIncluded() : excludedIds);
+            return completeGroup(group, size);
+        }
         if (!prefersMembers) {
             return random.drawNodeIds(cluster.getMachines().size(), member.getId(), size);
         }
-        Set<Integer> group = new LinkedHashSet<>(List.of(member.getId()));
+        return completeGroup(new LinkedHashSet<>(List.of(member.getId())), size);
+    }
+
+    private int[] completeGroup(Set<Integer> group, int size) {
         while (group.size() < Math.min(size, cluster.getNodes().size())) {
             group.add(drawNode().getId());
         }

@@ -21,11 +21,14 @@ import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.event.SeededRandom;
 import io.relaymem.simulator.network.NetworkFaults;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +38,9 @@ import java.util.stream.Stream;
 public final class LivenessCheck {
     /** The time allowed for each requirement, in election timeouts, in addition to the lease and the unverified delay. */
     private static final int TIMEOUT_IN_ELECTIONS = 25;
+
+    private static final Comparator<Membership> REVISION_ORDER = Comparator.comparingInt(Membership::revision)
+            .thenComparingInt(membership -> membership.exclusion().revision());
 
     private final Script script;
     private final SimulatedCluster cluster;
@@ -71,7 +77,7 @@ public final class LivenessCheck {
     }
 
     /**
-     * Returns whether {@code nodes} include a quorum: a current majority, or all voters with a majority plus one not stale, also in each uncommitted membership. If a demotion
+     * Returns whether {@code nodes} include a quorum: a current majority, all voters with a majority plus one not stale, or the forms of an exclusion, also in each uncommitted membership. If a demotion
      * could change the result, the cluster first runs until any peer that knows of a higher disk generation has sent it.
      */
     public boolean hasQualifiedQuorum(List<SimulatedNode> nodes) {
@@ -138,21 +144,33 @@ public final class LivenessCheck {
         return Stream.concat(
                         Stream.of(cluster.getMembership()),
                         nodes.stream().map(node -> node.getState().getMembership()))
-                .filter(membership ->
-                        membership.revision() >= cluster.getMembership().revision())
+                .filter(membership -> REVISION_ORDER.compare(membership, cluster.getMembership()) >= 0)
                 .allMatch(membership -> hasQuorum(
-                        membership,
-                        nodes.stream()
-                                .filter(node -> membership.isVoter(node.getId()))
-                                .map(statusReader)
-                                .toList()));
+                        membership, nodes.stream().collect(Collectors.toMap(SimulatedNode::getId, statusReader))));
     }
 
-    private static boolean hasQuorum(Membership membership, List<DiskStatus> statuses) {
+    /** Repeats the rules of the production code on purpose, so that a change of those cannot excuse an outage. */
+    public static boolean hasQuorum(Membership membership, Map<Integer, DiskStatus> statusByNodeId) {
+        List<DiskStatus> statuses = selectStatuses(membership.listVoters(), statusByNodeId);
+        List<DiskStatus> included = selectStatuses(membership.listIncluded(), statusByNodeId);
         int majority = membership.countVoters() / 2 + 1;
-        return Collections.frequency(statuses, DiskStatus.CURRENT) >= majority
+        int includedCount = membership.listIncluded().size();
+        int includedCurrentCount = Collections.frequency(included, DiskStatus.CURRENT);
+        return (Collections.frequency(statuses, DiskStatus.CURRENT) >= majority
+                        && (membership.listExcluded().isEmpty() || includedCurrentCount >= includedCount - 1))
                 || (statuses.size() == membership.countVoters()
-                        && statuses.size() - Collections.frequency(statuses, DiskStatus.STALE) > majority);
+                        && statuses.size() - Collections.frequency(statuses, DiskStatus.STALE) > majority)
+                || (membership.exclusion().allowsRecovery()
+                        && included.size() == includedCount
+                        && !included.contains(DiskStatus.STALE)
+                        && includedCurrentCount >= 2);
+    }
+
+    private static List<DiskStatus> selectStatuses(List<Integer> nodeIds, Map<Integer, DiskStatus> statusByNodeId) {
+        return nodeIds.stream()
+                .filter(statusByNodeId::containsKey)
+                .map(statusByNodeId::get)
+                .toList();
     }
 
     private void requireCorrectWriteTime(SimulatedNode node) {
