@@ -29,7 +29,7 @@ public record Timeouts(
                 1_000 * MILLISECOND,
                 5_000 * MILLISECOND,
                 15_000 * MILLISECOND,
-                Long.MAX_VALUE);
+                20_000 * MILLISECOND);
     }
 
     public Timeouts withExclusionNanos(long value) {

@@ -7,7 +7,7 @@ import io.relaymem.simulator.cluster.CrashKind;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Known issue: while two nodes are down, no quorum can verify the disk of a third. */
+/** Known issue: until two nodes that are down have been excluded, no quorum can verify the disk of a third. */
 class BareMajorityTest extends ClockScenario {
     @Test
     @ExpectedToFail(value = "A rebooted disk may be an old copy", withExceptions = AssertionError.class)
