@@ -16,7 +16,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -25,12 +24,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checks each rule of a probing client against five scripted nodes. A result's index shows which reply was accepted. */
-@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+/** Checks each rule of a probing client against five scripted nodes, in simulated time. A result's index shows which reply was accepted. */
 class ProbingClientTest {
     private static final int NODE_COUNT = 5;
     private static final long OLD_INDEX = 10;
@@ -40,21 +37,26 @@ class ProbingClientTest {
             ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(60)).withProbes(ProbeUse.ALWAYS);
 
     private final List<ReportingNode> nodes = new ArrayList<>();
-    private RelaymemClient client;
+    private final SimulatedNetwork network = new SimulatedNetwork();
+    private SimulatedNetwork.Client client;
 
     /** A node that has applied {@code resultIndex} and reports {@code reportedIndex} for every namespace but "idle". */
     private static final class ReportingNode {
-        final ScriptedNode server = new ScriptedNode();
-        volatile int nodeId;
-        volatile long contextHash = 1;
-        volatile boolean leader;
-        volatile long reportedIndex = OLD_INDEX;
-        volatile long resultIndex = OLD_INDEX;
-        volatile long provisionalIndex;
-        volatile @Nullable String probeFailure;
-        volatile Runnable beforeReport = () -> {};
+        final ScriptedNode server;
+        int nodeId;
+        long contextHash = 1;
+        boolean leader;
+        long reportedIndex = OLD_INDEX;
+        long resultIndex = OLD_INDEX;
+        long provisionalIndex;
 
-        ReportingNode(int nodeId) throws IOException {
+        @Nullable
+        String probeFailure;
+
+        Runnable beforeReport = () -> {};
+
+        ReportingNode(ScriptedNode server, int nodeId) {
+            this.server = server;
             this.nodeId = nodeId;
             server.setReply(formatResult(BARRIER_INDEX, "barrier"));
             server.probeReplies = command -> isProbe(command) ? answerProbe(command) : answerRecall(command.get(3));
@@ -92,20 +94,17 @@ class ProbingClientTest {
     void startNodes() throws IOException {
         StringBuilder table = new StringBuilder();
         for (int id = 1; id <= NODE_COUNT; id++) {
-            nodes.add(new ReportingNode(id));
+            nodes.add(new ReportingNode(network.addNode(), id));
             String role = id == 1 ? "master - 0 0 1 connected 0-16383" : "slave 1 0 0 1 connected";
             table.append("%d %s@0 %s\n".formatted(id, nodes.getLast().server.getAddress(), role));
         }
         nodes.getFirst().server.nodeTable = table.toString();
-        client = RelaymemClient.connect(OPTIONS, nodes.getFirst().server.getAddress());
+        client = network.connectClient(OPTIONS, nodes.getFirst().server);
     }
 
     @AfterEach
     void stopNodes() throws IOException {
-        client.close();
-        for (ReportingNode node : nodes) {
-            node.server.close();
-        }
+        network.close();
     }
 
     private static boolean isProbe(List<String> command) {
@@ -138,30 +137,20 @@ class ProbingClientTest {
         nodes.forEach(node -> node.server.probeCommands.clear());
     }
 
-    /** Submits recalls from a callback on the client's I/O thread, so that they share one event-loop iteration. */
+    /** Submits recalls in one event-loop iteration. */
     private List<Recall> recallTogether(List<String> namespaces) {
-        Thread testThread = Thread.currentThread();
-        List<CompletableFuture<Recall>> recalls = List.of();
-        while (recalls.isEmpty()) {
-            recalls = client.recallAsync("idle", Query.get("m1"))
-                    .thenApply(first -> first.index() == BARRIER_INDEX
-                                    || Thread.currentThread().equals(testThread)
-                            ? List.<CompletableFuture<Recall>>of()
-                            : namespaces.stream()
-                                    .map(name -> client.recallAsync(name, Query.get("m1")))
-                                    .toList())
-                    .join();
-        }
-        return recalls.stream().map(CompletableFuture::join).toList();
+        List<CompletableFuture<Recall>> recalls = namespaces.stream()
+                .map(name -> client.recallAsync(name, Query.get("m1")))
+                .toList();
+        return recalls.stream().map(network::waitForResult).toList();
     }
 
-    private void reconnectClient(ClientOptions options) {
-        client.close();
-        client = RelaymemClient.connect(options, nodes.getFirst().server.getAddress());
+    private void replaceClient(ClientOptions options) {
+        client = network.connectClient(options, nodes.getFirst().server);
     }
 
     private void delayReports(Duration delay) {
-        nodes.forEach(node -> node.beforeReport = () -> LockSupport.parkNanos(delay.toNanos()));
+        nodes.forEach(node -> node.beforeReport = () -> network.delayReply(delay));
     }
 
     @Test
@@ -183,7 +172,7 @@ class ProbingClientTest {
         recallUntil(() -> recallIndex("idle") == OLD_INDEX);
         recallUntil(() -> nodes.stream().noneMatch(node -> node.server.probeCommands.isEmpty()));
 
-        recallUntil(() -> Collections.frequency(recallIndexes(10), OLD_INDEX) > 5);
+        assertThat(Collections.frequency(recallIndexes(10), OLD_INDEX)).isGreaterThan(5);
     }
 
     @Test
@@ -234,9 +223,9 @@ class ProbingClientTest {
     @Test
     void asksANodeWithoutProbesOnlyOnce() {
         nodes.forEach(node -> node.probeFailure = "-ERR INVALID_ARGUMENT unknown command\r\n");
-        long endNanos = System.nanoTime() + Duration.ofMillis(500).toNanos();
 
-        recallUntil(() -> listProbeCommands().size() >= NODE_COUNT && System.nanoTime() - endNanos > 0);
+        recallUntil(() -> listProbeCommands().size() >= NODE_COUNT
+                && network.getElapsedTime().toMillis() > 500);
 
         assertThat(listProbeCommands()).hasSize(NODE_COUNT).containsOnly(List.of("MEM.PROBE"));
     }
@@ -274,12 +263,12 @@ class ProbingClientTest {
         delayReports(Duration.ofMillis(100));
         waitUntilAllNodesAreProbed();
         CompletableFuture<Recall> earlier = client.recallAsync("u1", Query.get("m1"));
-        LockSupport.parkNanos(Duration.ofMillis(30).toNanos());
+        network.advanceTime(Duration.ofMillis(30));
 
         nodes.forEach(node -> node.reportedIndex = NEW_INDEX);
 
         assertThat(recallIndex("u1")).isEqualTo(BARRIER_INDEX);
-        assertThat(earlier).succeedsWithin(OPTIONS.timeout());
+        assertThat(network.waitForResult(earlier).index()).isIn(OLD_INDEX, BARRIER_INDEX);
     }
 
     @Test
@@ -382,7 +371,7 @@ class ProbingClientTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 1024})
     void recallsOfOneIterationShareProbesAndKeepTheirOwnResults(int pipelineDepth) {
-        reconnectClient(OPTIONS.withConnections(1, pipelineDepth));
+        replaceClient(OPTIONS.withConnections(1, pipelineDepth));
         delayReports(Duration.ofMillis(pipelineDepth == 2 ? 0 : 200));
         waitUntilAllNodesAreProbed();
         List<String> names = IntStream.range(0, 3000).mapToObj(i -> "u" + i / 2).toList();
@@ -407,11 +396,9 @@ class ProbingClientTest {
         nodes.forEach(node -> node.reportedIndex = NEW_INDEX);
         waitUntilAllNodesAreProbed();
 
-        recallUntil(() -> {
-            List<Recall> recalls = recallTogether(List.of("u1", "idle", "u2"));
-            assertThat(List.of(recalls.get(0).index(), recalls.get(2).index())).containsOnly(BARRIER_INDEX);
-            return recalls.get(1).index() == OLD_INDEX;
-        });
+        assertThat(recallTogether(List.of("u1", "idle", "u2")))
+                .extracting(Recall::index)
+                .containsExactly(BARRIER_INDEX, OLD_INDEX, BARRIER_INDEX);
     }
 
     @Test
@@ -426,7 +413,7 @@ class ProbingClientTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void sendsNoProbesIfTheyAreOffOrConnectionsAreOrdered(boolean ordered) {
-        reconnectClient(ordered ? OPTIONS.withConnections(1, 1) : OPTIONS.withProbes(false));
+        replaceClient(ordered ? OPTIONS.withConnections(1, 1) : OPTIONS.withProbes(false));
 
         assertThat(recallIndexes(100)).containsOnly(BARRIER_INDEX);
         assertThat(listProbeCommands()).isEmpty();

@@ -3,6 +3,7 @@ package io.relaymem.client;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.BufferedReader;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A RESP server on loopback whose reply to data commands a test chooses. */
 final class ScriptedNode implements AutoCloseable {
@@ -34,7 +36,7 @@ final class ScriptedNode implements AutoCloseable {
     static final String NEXT_REPLY = "next reply";
 
     final Deque<List<String>> dataCommands = new ConcurrentLinkedDeque<>();
-    final Deque<Socket> dataSockets = new ConcurrentLinkedDeque<>();
+    final Deque<Closeable> dataSockets = new ConcurrentLinkedDeque<>();
     volatile Supplier<String> replies = () -> NO_REPLY;
     final Deque<List<String>> probeCommands = new ConcurrentLinkedDeque<>();
     volatile Function<List<String>, String> probeReplies = _ -> "-ERR INVALID_ARGUMENT unknown command\r\n";
@@ -54,7 +56,7 @@ final class ScriptedNode implements AutoCloseable {
 
     private final Deque<Map.Entry<Socket, String>> deferredReplies = new ConcurrentLinkedDeque<>();
     private final ServerSocket listener;
-    private final Deque<Socket> sockets = new ConcurrentLinkedDeque<>();
+    private final Deque<Closeable> sockets = new ConcurrentLinkedDeque<>();
 
     ScriptedNode() throws IOException {
         this(InetAddress.getLoopbackAddress(), 0);
@@ -101,21 +103,16 @@ final class ScriptedNode implements AutoCloseable {
             }
             socket.setTcpNoDelay(true);
             BufferedReader input = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
-            boolean unordered = false;
-            boolean forwards = false;
-            long sequence = 0;
-            for (String header = input.readLine(); header != null; header = input.readLine()) {
-                List<String> command = readCommand(input, Integer.parseInt(header.substring(1)));
-                forwards = command.contains("FORWARD") ? command.contains("ON") : forwards;
-                String reply = createReply(command, socket, forwards);
-                String prefix = unordered ? "*2\r\n:" + sequence++ + "\r\n" : "";
-                unordered |= command.contains("UNORDERED");
+            Session session = new Session(socket);
+            for (String reply = session.answerNextCommand(input);
+                    reply != null;
+                    reply = session.answerNextCommand(input)) {
                 if (reply.equals(DISCONNECT)) {
                     return;
                 } else if (reply.startsWith(DEFERRED)) {
-                    deferredReplies.add(Map.entry(socket, prefix + reply.substring(DEFERRED.length())));
+                    deferredReplies.add(Map.entry(socket, reply.substring(DEFERRED.length())));
                 } else if (!reply.equals(NO_REPLY)) {
-                    writeReply(socket, (prefix + reply.replace(NEXT_REPLY, prefix)).getBytes(ISO_8859_1));
+                    writeReply(socket, reply.getBytes(ISO_8859_1));
                 }
             }
         } catch (IOException _) {
@@ -123,7 +120,45 @@ final class ScriptedNode implements AutoCloseable {
         }
     }
 
-    private String createReply(List<String> command, Socket socket, boolean forwards) {
+    /** Starts a connection without a socket. The node closes {@code connection} when it stops. */
+    Session openSession(Closeable connection) {
+        sockets.add(connection);
+        return new Session(connection);
+    }
+
+    /** The state of one connection. */
+    final class Session {
+        private final Closeable connection;
+        private boolean unordered;
+        private boolean forwards;
+        private long sequence;
+
+        private Session(Closeable connection) {
+            this.connection = connection;
+        }
+
+        /** Returns the reply with its sequence numbers, or one of the special replies. Returns null at the end of {@code input}. */
+        @Nullable
+        String answerNextCommand(BufferedReader input) throws IOException {
+            String header = input.readLine();
+            if (header == null) {
+                return null;
+            }
+            List<String> command = readCommand(input, Integer.parseInt(header.substring(1)));
+            forwards = command.contains("FORWARD") ? command.contains("ON") : forwards;
+            String reply = createReply(command, connection, forwards);
+            String prefix = unordered ? "*2\r\n:" + sequence++ + "\r\n" : "";
+            unordered |= command.contains("UNORDERED");
+            if (reply.equals(DISCONNECT) || reply.equals(NO_REPLY)) {
+                return reply;
+            }
+            return reply.startsWith(DEFERRED)
+                    ? DEFERRED + prefix + reply.substring(DEFERRED.length())
+                    : prefix + reply.replace(NEXT_REPLY, prefix);
+        }
+    }
+
+    private String createReply(List<String> command, Closeable socket, boolean forwards) {
         return switch (command.getFirst()) {
             case "CLUSTER" -> formatBulk(command.contains("INFO") ? clusterInfo : nodeTable);
             case "CLIENT", "PING" -> {
@@ -178,13 +213,17 @@ final class ScriptedNode implements AutoCloseable {
         stopServer();
     }
 
+    boolean isStopped() {
+        return listener.isClosed();
+    }
+
     void stopServer() throws IOException {
         listener.close();
         closeConnections();
     }
 
     void closeConnections() throws IOException {
-        for (Socket socket : sockets) {
+        for (Closeable socket : sockets) {
             socket.close();
         }
     }

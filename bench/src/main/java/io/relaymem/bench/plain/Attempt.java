@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** One transmission of a call. The first of its reply, its timeout and the loss of its connection finishes it. */
 final class Attempt {
     final PlainCall call;
-    final long startNanos = System.nanoTime();
+    final long startNanos;
 
     /** The next attempt on the same connection. */
     @Nullable
@@ -13,7 +13,8 @@ final class Attempt {
 
     private boolean finished;
 
-    Attempt(PlainCall call) {
+    Attempt(PlainCall call, long startNanos) {
+        this.startNanos = startNanos;
         this.call = call;
     }
 

@@ -4,16 +4,19 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Times out the attempts of one event loop. They all have the same timeout, so a queue and one timer suffice. */
 final class AttemptTimeouts {
     private static final long TIMEOUT_MS = 200;
 
     private final EventLoop loop;
+    private final LongSupplier clock;
     private final Queue<Attempt> attempts = new ArrayDeque<>();
     private boolean timerScheduled;
 
-    AttemptTimeouts(EventLoop loop) {
+    AttemptTimeouts(EventLoop loop, LongSupplier clock) {
+        this.clock = clock;
         this.loop = loop;
     }
 
@@ -22,7 +25,7 @@ final class AttemptTimeouts {
         while (!attempts.isEmpty() && attempts.element().isFinished()) {
             attempts.remove();
         }
-        Attempt attempt = new Attempt(call);
+        Attempt attempt = new Attempt(call, clock.getAsLong());
         attempts.add(attempt);
         if (!timerScheduled) {
             scheduleTimer();
@@ -32,7 +35,7 @@ final class AttemptTimeouts {
 
     /** Lets the loop read first. A reply that waits behind other clients' work would otherwise cause a retry. */
     private void scheduleExpiry() {
-        long cutoffNanos = System.nanoTime();
+        long cutoffNanos = clock.getAsLong();
         var _ = loop.schedule(() -> expireAttempts(cutoffNanos), 1, TimeUnit.NANOSECONDS);
     }
 
@@ -50,7 +53,7 @@ final class AttemptTimeouts {
         timerScheduled = !attempts.isEmpty();
         if (timerScheduled) {
             var _ = loop.schedule(
-                    this::scheduleExpiry, getFirstDeadlineNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
+                    this::scheduleExpiry, getFirstDeadlineNanos() - clock.getAsLong(), TimeUnit.NANOSECONDS);
         }
     }
 

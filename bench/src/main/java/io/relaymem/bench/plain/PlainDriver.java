@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +38,16 @@ public final class PlainDriver implements Driver {
     private final List<PlainClient> clients = new ArrayList<>();
 
     private PlainDriver(
-            EventLoop loop, List<InetSocketAddress> nodes, Credentials credentials, @Nullable ClientZone zone) {
+            EventLoop loop,
+            List<InetSocketAddress> nodes,
+            Credentials credentials,
+            @Nullable ClientZone zone,
+            LongSupplier clock) {
         this.zone = zone;
         this.loop = (IoEventLoop) loop;
         this.nodes = nodes;
         tlsContext = credentials.tlsContext();
-        timeouts = new AttemptTimeouts(loop);
+        timeouts = new AttemptTimeouts(loop, clock);
         redirectTargets = nodes.stream().map(Addresses::formatAddress).toList();
         // Only the handshake and the reply decoder are used. A pipeline depth of 1 selects ordered replies.
         protocol = new RespProtocol(ClientOptions.DEFAULTS.withConnections(1, 1).withCredentials(credentials));
@@ -55,7 +60,18 @@ public final class PlainDriver implements Driver {
             Credentials credentials,
             int clientCount,
             @Nullable ClientZone zone) {
-        PlainDriver driver = new PlainDriver(loop, nodes, credentials, zone);
+        return connectClients(loop, nodes, credentials, clientCount, zone, System::nanoTime);
+    }
+
+    /** {@code clock} returns the nanoseconds by which attempts time out. */
+    static Driver connectClients(
+            EventLoop loop,
+            List<InetSocketAddress> nodes,
+            Credentials credentials,
+            int clientCount,
+            @Nullable ClientZone zone,
+            LongSupplier clock) {
+        PlainDriver driver = new PlainDriver(loop, nodes, credentials, zone, clock);
         boolean responsive = true;
         for (int count = 0; count < clientCount; count++) {
             PlainClient client = loop.submit(() -> new PlainClient(driver, nodes.size()))

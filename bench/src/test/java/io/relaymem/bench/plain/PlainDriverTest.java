@@ -29,6 +29,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +39,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The plain client's commands, timeouts and retries, against scripted servers. */
 class PlainDriverTest {
+    private static final InetAddress HOST = InetAddress.ofLiteral("127.0.0.1");
     private static final String COMMAND = "MEM.FORGET n m REQID r";
     private static final String WRITE_REPLY = "*3\r\n:1\r\n:7\r\n:1\r\n";
     private static final Request WRITE = new WriteRequest(
@@ -44,6 +48,11 @@ class PlainDriverTest {
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
     private final List<ServerSocket> listeners = new ArrayList<>();
     private final List<String> commands = new CopyOnWriteArrayList<>();
+    private final AtomicInteger replyCount = new AtomicInteger();
+    private final List<InetSocketAddress> addresses = new ArrayList<>();
+
+    /** By default, no attempt times out, however long a thread pauses. */
+    private LongSupplier clock = () -> 0;
 
     @AfterEach
     void closeSockets() throws IOException {
@@ -56,12 +65,14 @@ class PlainDriverTest {
     @Test
     void triesFourTimesWithTimeoutAndBackoff() throws IOException {
         startServer("");
+        clock = System::nanoTime;
         Driver driver = connectClients(1);
         long startNanos = System.nanoTime();
 
         assertThat(sendWrite(driver)).isEqualTo("OUTCOME_UNKNOWN");
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
                 .isGreaterThanOrEqualTo(Duration.ofMillis(4 * 200 + 3 * 20));
+        waitUntil(() -> commands.size() >= 5);
         assertThat(commands).containsExactly("PING", COMMAND, COMMAND, COMMAND, COMMAND);
     }
 
@@ -70,8 +81,6 @@ class PlainDriverTest {
     void repeatsOnlyRetryableErrors(String code, int expectedTryCount) throws IOException {
         startServer("-ERR " + code + " refused\r\n");
         Driver driver = connectClients(1);
-        // Class loading can make the first request time out.
-        sendWrite(driver);
         commands.clear();
 
         assertThat(sendWrite(driver)).isEqualTo(code);
@@ -82,12 +91,15 @@ class PlainDriverTest {
     void followsRedirectsAndAvoidsAStoppedNode() throws IOException {
         int leaderPort = startServer(WRITE_REPLY).getLocalPort();
         startServer("-MOVED 1 127.0.0.1:" + leaderPort + "\r\n");
-        // A thread in accept could still take a connection after the close, and then stay silent.
-        openListener().close();
-        Driver driver = connectClients(3);
+        // It refuses connections, and no other process can get its port.
+        try (Socket stoppedNode = new Socket()) {
+            stoppedNode.bind(new InetSocketAddress(HOST, 0));
+            addresses.add(new InetSocketAddress(HOST, stoppedNode.getLocalPort()));
+            Driver driver = connectClients(3);
 
-        for (int count = 0; count < 100; count++) {
-            assertThat(sendWrite(driver)).isEqualTo("index 7");
+            for (int count = 0; count < 100; count++) {
+                assertThat(sendWrite(driver)).isEqualTo("index 7");
+            }
         }
         assertThat(commands).filteredOn("PING"::equals).hasSize(6);
         // About half of the writes go to the follower first.
@@ -106,14 +118,14 @@ class PlainDriverTest {
 
         loops.execute(() -> driver.submit(write, new OutcomeRecorder(new CompletableFuture<>())));
 
-        assertThat(Polling.pollUntil(Duration.ofSeconds(30), () -> commands.size() > 1))
-                .isTrue();
+        waitUntil(() -> commands.size() > 1);
         assertThat(commands.get(1).replace(id, "m")).isEqualTo(COMMAND);
     }
 
     @Test
     void busyLoopDoesNotTimeOutAnAnsweredRequest() throws IOException {
         startServer(WRITE_REPLY);
+        clock = System::nanoTime;
         Driver driver = connectClients(1);
         CompletableFuture<String> outcome = new CompletableFuture<>();
 
@@ -127,16 +139,15 @@ class PlainDriverTest {
         assertThat(commands).containsExactly("PING", COMMAND, COMMAND);
     }
 
-    private static void submitAndBlock(Driver driver, CompletableFuture<String> outcome) {
+    private void submitAndBlock(Driver driver, CompletableFuture<String> outcome) {
+        int expectedCount = commands.size() + 1;
         driver.submit(WRITE, new OutcomeRecorder(outcome));
+        waitUntil(() -> replyCount.get() >= expectedCount);
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
     }
 
     private Driver connectClients(int clientCount) {
-        List<InetSocketAddress> nodes = listeners.stream()
-                .map(listener -> new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), listener.getLocalPort()))
-                .toList();
-        return PlainDriver.connectClients(loops.next(), nodes, Credentials.NONE, clientCount, null);
+        return PlainDriver.connectClients(loops.next(), addresses, Credentials.NONE, clientCount, null, clock);
     }
 
     private String sendWrite(Driver driver) {
@@ -145,10 +156,8 @@ class PlainDriverTest {
         return outcome.orTimeout(30, TimeUnit.SECONDS).join();
     }
 
-    private ServerSocket openListener() throws IOException {
-        ServerSocket listener = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
-        listeners.add(listener);
-        return listener;
+    private static void waitUntil(BooleanSupplier condition) {
+        Polling.waitUntil("the server", Duration.ofSeconds(30), condition);
     }
 
     /** A virtual thread could wait for a carrier behind those of earlier tests, for longer than the client's timeout. */
@@ -157,7 +166,9 @@ class PlainDriverTest {
     }
 
     private ServerSocket startServer(String reply) throws IOException {
-        ServerSocket listener = openListener();
+        ServerSocket listener = new ServerSocket(0, 16, HOST);
+        listeners.add(listener);
+        addresses.add(new InetSocketAddress(HOST, listener.getLocalPort()));
         startAccepting(listener, reply);
         return listener;
     }
@@ -173,6 +184,7 @@ class PlainDriverTest {
                         .toList();
                 commands.add(String.join(" ", arguments));
                 socket.getOutputStream().write((arguments.contains("PING") ? "+PONG\r\n" : reply).getBytes(US_ASCII));
+                replyCount.incrementAndGet();
             }
         } catch (IOException _) {
             // The test has closed the listener, or the client its connection.

@@ -1,7 +1,5 @@
 package io.relaymem.cli.upgrade;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cluster.ClusterOptions;
@@ -30,7 +28,11 @@ class OutdatedClientTest {
                 () -> ClientProcess.startPythonClient(release, address, fixture.getDirectory()))) {
             try (ClientProcess client = starter.get()) {
                 client.waitForWrites();
-                assertThat(listOutdatedHosts(cluster)).contains("127.0.0.1");
+                // After a reply that takes 0.3 s, the Python client has no connection until its next attempt.
+                Polling.waitUntil(
+                        "the client's host to be listed",
+                        ClusterFixture.TIMEOUT,
+                        () -> listOutdatedHosts(cluster).contains("127.0.0.1"));
             }
             Polling.waitUntil(
                     "the connections to close",
