@@ -11,6 +11,7 @@ import io.relaymem.api.probe.ReportHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks each rule of a probing client against five scripted nodes, in simulated time. A result's index shows which reply was accepted. */
@@ -399,6 +401,60 @@ class ProbingClientTest {
         assertThat(recallTogether(List.of("u1", "idle", "u2")))
                 .extracting(Recall::index)
                 .containsExactly(BARRIER_INDEX, OLD_INDEX, BARRIER_INDEX);
+    }
+
+    /** The client has no zone. Every seventh probed result waits for a commit, and is no faster than the barrier. */
+    @ParameterizedTest
+    @CsvSource({"10000, 16, 5000", "1500, 16, 5000", "1500, 160, 1000"})
+    void aLowRateSoonProbesDistantNodes(long roundTripMicros, int recallsPerSecond, long maxDelayMs) {
+        Duration roundTrip = Duration.of(roundTripMicros, ChronoUnit.MICROS);
+        AtomicInteger resultCount = new AtomicInteger();
+        for (ReportingNode node : nodes) {
+            network.setRoundTrip(node.server, roundTrip);
+            node.server.replies = () -> {
+                network.delayReply(roundTrip);
+                return ReportingNode.formatResult(BARRIER_INDEX, "barrier");
+            };
+            Function<List<String>, String> replies = node.server.probeReplies;
+            node.server.probeReplies = command -> {
+                network.delayReply(
+                        !isProbe(command) && resultCount.incrementAndGet() % 7 == 0 ? roundTrip : Duration.ZERO);
+                return replies.apply(command);
+            };
+        }
+        replaceClient(OPTIONS.withProbes(ProbeUse.AUTOMATIC));
+
+        recallAtRate(recallsPerSecond, (int) (maxDelayMs * recallsPerSecond / 1_000));
+
+        assertThat(Collections.frequency(recallAtRate(recallsPerSecond, 100), OLD_INDEX))
+                .isGreaterThan(85);
+    }
+
+    /** Returns the indexes of {@code count} evenly spaced recalls. */
+    private List<Long> recallAtRate(int recallsPerSecond, int count) {
+        List<CompletableFuture<Recall>> recalls = new ArrayList<>();
+        while (recalls.size() < count) {
+            recalls.add(client.recallAsync("u" + recalls.size(), Query.get("m1")));
+            network.advanceTime(Duration.ofSeconds(1).dividedBy(recallsPerSecond));
+        }
+        return recalls.stream().map(network::waitForResult).map(Recall::index).toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1200, false", "12000, true"})
+    void aHighRateProbesDuringCongestionOnlyIfRecallsShareProbes(int recallsPerSecond, boolean expected) {
+        replaceClient(OPTIONS.withProbes(ProbeUse.AUTOMATIC));
+        recallAtRate(recallsPerSecond, 2_000);
+        assertThat(recallAtRate(recallsPerSecond, 100)).containsOnly(OLD_INDEX);
+
+        network.setQueueingDelay(Duration.ofMillis(10));
+        recallAtRate(recallsPerSecond, recallsPerSecond);
+        int probedCount = Collections.frequency(recallAtRate(recallsPerSecond, 100), OLD_INDEX);
+        assertThat(probedCount).isBetween(expected ? 100 : 0, expected ? 100 : 10);
+
+        network.setQueueingDelay(Duration.ZERO);
+        recallAtRate(1_200, 7_200);
+        assertThat(recallAtRate(1_200, 100)).containsOnly(OLD_INDEX);
     }
 
     @Test

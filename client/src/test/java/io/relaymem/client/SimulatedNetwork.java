@@ -54,6 +54,7 @@ final class SimulatedNetwork implements AutoCloseable {
     private final Map<ScriptedNode, Duration> roundTrips = new HashMap<>();
     private final List<Client> clients = new ArrayList<>();
     private long replyDelayNanos;
+    private long queueingNanos;
 
     /** Creates a node, which {@link #close} stops. */
     ScriptedNode addNode() throws IOException {
@@ -69,6 +70,11 @@ final class SimulatedNetwork implements AutoCloseable {
     /** Called while a node answers a command, delays that reply and all later ones of its connection. */
     void delayReply(Duration delay) {
         replyDelayNanos += delay.toNanos();
+    }
+
+    /** Delays all later replies, without limiting their rate. */
+    void setQueueingDelay(Duration delay) {
+        queueingNanos = delay.toNanos();
     }
 
     Duration getElapsedTime() {
@@ -216,7 +222,7 @@ final class SimulatedNetwork implements AutoCloseable {
                     return;
                 }
                 busyUntilNanos = Math.max(busyUntilNanos, ticker.nanoTime()) + replyDelayNanos;
-                long delayNanos = busyUntilNanos - ticker.nanoTime() + oneWayNanos;
+                long delayNanos = busyUntilNanos - ticker.nanoTime() + queueingNanos + oneWayNanos;
                 if (reply.equals(ScriptedNode.DISCONNECT)) {
                     closeAfter(delayNanos, context);
                     return;

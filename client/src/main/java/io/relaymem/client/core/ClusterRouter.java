@@ -230,19 +230,21 @@ final class ClusterRouter {
     }
 
     private boolean trySendSlowScan(Call call, long nowNanos) {
-        choosePath(call);
+        choosePath(call, nowNanos);
         return trySendCall(call, selectNode(call, nowNanos), nowNanos);
     }
 
     /** Must precede the choice of the node, because only probed recalls gain from the leader. */
-    private void choosePath(Call call) {
-        if (call.lastNode == null && call.path.usesProbes() && !(planner.drawProbes() && probePolicy.allowsProbes())) {
+    private void choosePath(Call call, long nowNanos) {
+        if (call.lastNode == null
+                && call.path.usesProbes()
+                && !(planner.drawProbes(nowNanos) && probePolicy.allowsProbes())) {
             call.path = RecallPath.BARRIER;
         }
     }
 
     private @Nullable Node selectServingNode(Call call, long nowNanos) {
-        choosePath(call);
+        choosePath(call, nowNanos);
         Node preferred = probePolicy.selectNode(call, planner.isRateHigh(), nowNanos);
         return preferred != null && NodeSelector.isAvailable(preferred, call, nowNanos)
                 ? preferred
@@ -342,7 +344,7 @@ final class ClusterRouter {
         if (!slowNamespaces.isSlow(call)) {
             long nowNanos = core.getNowNanos();
             hedgePolicy.recordLatency(nowNanos - attempt.sentNanos(), nowNanos);
-            planner.recordLatency(call, nowNanos - core.getSubmissionNanos(call));
+            planner.recordLatency(call, nowNanos - core.getSubmissionNanos(call), nowNanos);
         }
     }
 

@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which group of one cluster's nodes should serve a recall, and whether with probes. At a high rate, packets are
- * shared: recalls use probes and all near nodes. At a low rate, packets are the cost: recalls take the barrier of one near
+ * Decides which group of one cluster's nodes should serve a recall, and whether with probes. At a high rate, recalls use
+ * all near nodes, and probes unless the machines are congested. At a low rate, packets are the cost: recalls take the barrier of one near
  * node, and deviate from that only as far as their measured latency justifies. See journal/sparse-clients.md.
  */
 final class RecallPlanner {
@@ -28,6 +28,7 @@ final class RecallPlanner {
     private final List<Node> nodes;
     private final NodeRanking ranking;
     private final RoundTripSurvey survey;
+    private final ProbeThrottle throttle;
     private final boolean alwaysProbes;
     private final boolean mayProbe;
     private final RequestRate rate = new RequestRate();
@@ -41,6 +42,7 @@ final class RecallPlanner {
         this.nodes = nodes;
         this.ranking = ranking;
         survey = new RoundTripSurvey(core, nodes, nowNanos);
+        throttle = new ProbeThrottle(nowNanos);
         mayProbe = core.getProtocol().usesProbes();
         alwaysProbes = mayProbe && core.getOptions().probeUse() == ProbeUse.ALWAYS;
     }
@@ -89,12 +91,18 @@ final class RecallPlanner {
                 : ranking.getPrimaryNodes();
     }
 
-    boolean drawProbes() {
-        return isRateHigh() || probeSplit.drawAlternative();
+    boolean drawProbes(long nowNanos) {
+        if (alwaysProbes || rate.isVeryHigh(nowNanos)) {
+            return true;
+        }
+        return rate.isHigh() ? throttle.drawProbes() : probeSplit.drawAlternative();
     }
 
     /** Records the time from the submission of a recall to its result. */
-    void recordLatency(Call call, long latencyNanos) {
+    void recordLatency(Call call, long latencyNanos, long nowNanos) {
+        if (call.firstPath != RecallPath.NONE && !rate.isVeryHigh(nowNanos)) {
+            throttle.recordLatency(latencyNanos, nowNanos);
+        }
         if (isRateHigh() && ranking.getFarNodes().isEmpty()) {
             return;
         }

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class Reporter {
     private static final long DETECTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long UNSUPPORTED_DETECTION_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
-    private static final long ROUND_TRIP_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int LATENCY_DECAY_DIVISOR = 16;
+
+    private final RecentMinimum minLatency;
 
     /** The header of the node's latest report; null while the node is not known to answer probes. */
     private @Nullable ReportHeader header;
@@ -18,13 +19,10 @@ final class Reporter {
     private boolean late;
     private long nextDetectionNanos;
     private long lastLatencyNanos;
-    private long windowStartNanos;
-    private long minLatencyNanos = Long.MAX_VALUE;
-    private long previousMinLatencyNanos = Long.MAX_VALUE;
 
     Reporter(long nowNanos) {
         nextDetectionNanos = nowNanos;
-        windowStartNanos = nowNanos;
+        minLatency = new RecentMinimum(nowNanos);
     }
 
     /** Returns the header of the latest report if a probe can be expected to get a timely report, and otherwise null. */
@@ -60,7 +58,7 @@ final class Reporter {
 
     /** Returns the lowest recent latency, which excludes queueing. */
     long getRoundTripNanos() {
-        return Math.min(minLatencyNanos, previousMinLatencyNanos);
+        return minLatency.getNanos();
     }
 
     boolean hasPendingProbes() {
@@ -79,12 +77,7 @@ final class Reporter {
         header = reportHeader;
         late &= --pendingCount > 0 && isOverdue;
         lastLatencyNanos = latencyNanos;
-        if (nowNanos - windowStartNanos > ROUND_TRIP_WINDOW_NANOS) {
-            windowStartNanos = nowNanos;
-            previousMinLatencyNanos = minLatencyNanos;
-            minLatencyNanos = Long.MAX_VALUE;
-        }
-        minLatencyNanos = Math.min(minLatencyNanos, lastLatencyNanos);
+        minLatency.addSample(latencyNanos, nowNanos);
     }
 
     /** Records a probe that was refused or lost. A final error from a node that has not reported means that it has no probes. */

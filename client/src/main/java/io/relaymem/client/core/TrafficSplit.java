@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Divides recalls between a default and an alternative by their latencies. Each recall on the less used side is compared
- * with the other side's current median, and doubles or halves the odds. So no decision rests on an old measurement, and
+ * with the other side's current median, and can double or halve the odds. So no decision rests on an old measurement, and
  * many clients that decide at once move gradually. See journal/sparse-clients.md.
  */
 final class TrafficSplit {
@@ -19,6 +19,14 @@ final class TrafficSplit {
     /** All clients may increase at once. The medians must show the effect before the next increase. */
     private static final int MIN_SAMPLES_PER_INCREASE = 16;
 
+    /** Until the first decrease, the odds grow by this exponent, and after fewer samples. */
+    private static final int FAST_START_STEP = 2;
+
+    private static final int FAST_START_SAMPLES_PER_INCREASE = 4;
+
+    /** A trial starts fast only this many recalls after the last, so that repeated trials do not overshoot each time. */
+    private static final int FAST_START_INTERVAL = 1_024;
+
     private final int maxExponent;
     private final double maxLatencyRatio;
     private final long minGainNanos;
@@ -29,12 +37,18 @@ final class TrafficSplit {
     private final MovingMedian defaultLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
     private MovingMedian alternativeLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
     private int exponent = OFF;
-    private int offSampleCount;
+    private int offSampleCount = FAST_START_INTERVAL;
+    private boolean fastStart;
+    private boolean wasSlower;
+
+    /** The less used side's expected number of recalls so far, minus its actual one. */
+    private double credit;
+
+    private double creditThreshold = ThreadLocalRandom.current().nextDouble();
     private int samplesSinceIncrease;
 
     private TrafficSplit(int maxExponent, double maxLatencyRatio, long minGainNanos, int trialInterval) {
         this.trialInterval = trialInterval;
-        offSampleCount = trialInterval;
         this.maxExponent = maxExponent;
         this.maxLatencyRatio = maxLatencyRatio;
         this.minGainNanos = minGainNanos;
@@ -54,8 +68,18 @@ final class TrafficSplit {
         return exponent != OFF;
     }
 
+    /** The less used side gets one random recall of each period, so that a trial never waits long for its next sample. */
     boolean drawAlternative() {
-        return isOn() && ThreadLocalRandom.current().nextDouble(1 + Math.scalb(1.0, -exponent)) < 1;
+        if (!isOn()) {
+            return false;
+        }
+        credit += 1.0 / (1 + (1 << Math.abs(exponent)));
+        boolean takesLessUsedSide = credit >= creditThreshold;
+        if (takesLessUsedSide) {
+            credit--;
+            creditThreshold = ThreadLocalRandom.current().nextDouble();
+        }
+        return takesLessUsedSide == (exponent <= 0);
     }
 
     /** Returns the median of the more used side, or 0 before the first sample. */
@@ -66,7 +90,8 @@ final class TrafficSplit {
     /** Starts trying the alternative if it {@code mayGain}, and otherwise stops once it has lost. */
     void updateTrial(boolean mayGain) {
         if (mayGain && !isOn() && offSampleCount >= trialInterval) {
-            exponent = FIRST_EXPONENT;
+            fastStart = offSampleCount == FAST_START_INTERVAL;
+            exponent = fastStart ? FIRST_EXPONENT + 1 : FIRST_EXPONENT;
             alternativeLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
         } else if (!mayGain && exponent == MIN_EXPONENT) {
             reduceShare();
@@ -77,6 +102,7 @@ final class TrafficSplit {
     void reduceShare() {
         if (isOn()) {
             exponent--;
+            fastStart = false;
             offSampleCount = 0;
         }
     }
@@ -85,7 +111,7 @@ final class TrafficSplit {
         (isAlternative ? alternativeLatency : defaultLatency).addSample(latencyNanos);
         samplesSinceIncrease = Math.min(samplesSinceIncrease + 1, MIN_SAMPLES_PER_INCREASE);
         if (!isOn()) {
-            offSampleCount = Math.min(offSampleCount + 1, trialInterval);
+            offSampleCount = Math.min(offSampleCount + 1, FAST_START_INTERVAL);
         } else if (isAlternative && exponent <= 0) {
             compareLatencies(latencyNanos, defaultLatency.getValue());
         } else if (!isAlternative && exponent > 0) {
@@ -94,12 +120,16 @@ final class TrafficSplit {
     }
 
     private void compareLatencies(long alternativeNanos, long defaultNanos) {
-        boolean isFaster = alternativeNanos + minGainNanos < maxLatencyRatio * defaultNanos;
-        if (!isFaster) {
+        boolean isSlower = alternativeNanos + minGainNanos >= maxLatencyRatio * defaultNanos;
+        // Where comparisons are more frequent than increases, a decrease for each slow recall would outweigh those.
+        if (isSlower && (wasSlower || 1 << Math.abs(exponent) >= MIN_SAMPLES_PER_INCREASE)) {
             exponent = Math.max(exponent - 1, MIN_EXPONENT);
-        } else if (samplesSinceIncrease == MIN_SAMPLES_PER_INCREASE) {
+            fastStart = false;
+        } else if (!isSlower
+                && samplesSinceIncrease >= (fastStart ? FAST_START_SAMPLES_PER_INCREASE : MIN_SAMPLES_PER_INCREASE)) {
             samplesSinceIncrease = 0;
-            exponent = Math.min(exponent + 1, maxExponent);
+            exponent = Math.min(exponent + (fastStart ? FAST_START_STEP : 1), maxExponent);
         }
+        wasSlower = isSlower;
     }
 }
