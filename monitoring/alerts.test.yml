@@ -219,6 +219,21 @@ tests:
 
   - interval: 30s
     input_series:
+      - series: relaymem_request_id_fingerprints{cluster="c1", instance="n1"}
+        values: 70x19 71x19
+      - series: relaymem_request_id_max_fingerprints{cluster="c1", instance="n1"}
+        values: 100x19 100x19
+    alert_rule_test:
+      - { alertname: RelaymemFingerprintsNearlyFull, eval_time: 9m }
+      - alertname: RelaymemFingerprintsNearlyFull
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: { severity: warning, cluster: c1 }
+            exp_annotations:
+              summary: Request ids other than UUIDv7 have reached 70% of max-fingerprints.
+
+  - interval: 30s
+    input_series:
       - series: relaymem_errors_total{cluster="c1", instance="n1", code="OVERLOADED"}
         values: 0x19 0+100x19
     alert_rule_test:

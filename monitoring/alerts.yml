@@ -149,6 +149,13 @@ groups:
         annotations:
           summary: Request ids other than UUIDv7 take more than 10% of max-memory.
 
+      - alert: RelaymemFingerprintsNearlyFull
+        expr: max by (cluster) (relaymem_request_id_fingerprints / relaymem_request_id_max_fingerprints) > 0.7
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Request ids other than UUIDv7 have reached 70% of max-fingerprints.
+
       - alert: RelaymemOverloaded
         expr: sum by (cluster, instance) (rate(relaymem_errors_total{code="OVERLOADED"}[1m])) > 1
         for: 5m

@@ -14,9 +14,17 @@
       from: "fingerprints.addFingerprint(fingerprint, writtenAtMs, policy);"
       to: ""
 
+- name: stored_fingerprint_is_new
+  rule: A fingerprint that only the snapshot holds is refused
+  test: scenario.LateRetryTest#nodeThatDownloadsItsFingerprintsRefusesARetry
+  edits:
+    - in: engine.archive.RunSet
+      from: "run.containsKey(key, firstDay)"
+      to: "false"
+
 - name: fingerprints_expire_by_default
   rule: A fingerprint outlasts the retention of results
-  test: scenario.LateRetryTest#retryOfEitherFormIsRefusedAfterAHandoffASnapshotAndARestart
+  test: scenario.LateRetryTest#retryIsRefusedAtClusterVersion1
   edits:
     - in: engine.store.EvictionPolicy
       from: "> settings.fingerprintRetentionMs()"
@@ -55,11 +63,11 @@
       to: ""
 
 - name: fingerprints_outside_max_memory
-  rule: Fingerprints count towards max-memory
+  rule: At cluster version 1, fingerprints count towards max-memory
   test: scenario.LateRetryTest#fingerprintsFillTheMemoryButLeaveRoomForAForgetWithAUuid7
   edits:
     - in: engine.store.EngineState
-      from: "+ requestIds.getFingerprintBytes()"
+      from: "+ (countsFingerprints ? getFingerprintBytes() : 0)"
       to: ""
 
 - name: unchanging_write_is_free

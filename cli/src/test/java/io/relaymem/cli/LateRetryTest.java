@@ -29,6 +29,9 @@ class LateRetryTest {
     /** More than the 117 results that one partition keeps at a max-memory of 1 MiB. */
     private static final int EVICTING_WRITE_COUNT = 130;
 
+    /** Enough fingerprints for a snapshot to store them as a run, which the nodes then read from their disks. */
+    private static final int FILLER_ID_COUNT = 48;
+
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
 
@@ -51,6 +54,10 @@ class LateRetryTest {
         requests.sendUntilSuccess(1, "remember", plainRemember);
         requests.sendUntilSuccess(1, "remember", uuidRemember);
         requests.sendUntilSuccess(1, "forget-all", forgetAll);
+        for (int number = 0; number < FILLER_ID_COUNT; number++) {
+            requests.sendUntilSuccess(
+                    1, "forget", MemoryRequests.createForget("absent").put("request_id", "filler" + number));
+        }
         requests.rememberText("newer", "coffee");
         cluster.migrate(MigrationStep.HANDOFF);
 
@@ -64,6 +71,9 @@ class LateRetryTest {
             requests.sendUntilSuccess(
                     1, "forget", MemoryRequests.createForget("absent").put("request_id", requestId));
         }
+        assertRetriesAreExpired();
+
+        Commands.runCommand("compact", "--dir", cluster.getDirectory()).requireOutput();
         assertRetriesAreExpired();
 
         Path backup = directory.resolve("backup");
@@ -86,8 +96,9 @@ class LateRetryTest {
         requests.assertRecallOnEveryNode("forgotten");
         requests.assertRecallOnEveryNode("newer", "coffee");
         JsonNode status = cluster.getAdmin(1).get("/v1/status").requireSuccess();
-        assertThat(status.requiredAt("/request_ids/fingerprints").asLong()).isEqualTo(2);
-        assertThat(cluster.getAdmin(1).get("/metrics").body()).contains("relaymem_request_id_fingerprint_bytes 16");
+        assertThat(status.requiredAt("/request_ids/fingerprints").asLong()).isEqualTo(2 + FILLER_ID_COUNT);
+        assertThat(cluster.getAdmin(1).get("/metrics").body())
+                .contains("relaymem_request_id_fingerprints 50", "relaymem_request_id_fingerprint_bytes 0");
     }
 
     private void assertExpired(String operation, JsonNode request, String expectedMessagePart) {

@@ -78,8 +78,12 @@ class SettingsCommandTest {
     }
 
     private void refuseBadValues() {
-        for (String body :
-                List.of("{}", "{\"max_memory_bytes\":-1}", "{\"fingerprint_retention_ms\":5}", "{\"dimension\":3}")) {
+        for (String body : List.of(
+                "{}",
+                "{\"max_memory_bytes\":-1}",
+                "{\"fingerprint_retention_ms\":5}",
+                "{\"max_fingerprints\":-1}",
+                "{\"dimension\":3}")) {
             assertThat(cluster.getAdmin(1).post("/v1/settings", body).statusCode())
                     .as(body)
                     .isEqualTo(400);
@@ -100,6 +104,13 @@ class SettingsCommandTest {
                         .requireOutput())
                 .isEqualTo("c1: max-memory 1073741824 bytes, fingerprint-retention 7200000 ms\n");
         requests.rememberText("m", "text");
+        assertThat(runCommand("cluster", "set", "--dir", cluster.getDirectory(), "--max-fingerprints=0")
+                        .requireOutput())
+                .contains("max-fingerprints 0");
+        assertThat(requests.sendOnce(
+                                3, "forget", MemoryRequests.createForget("m").put("request_id", "r1"))
+                        .body())
+                .contains("MEMORY_FULL", "max-fingerprints");
         Polling.waitUntil(
                 "no warning",
                 TIMEOUT,

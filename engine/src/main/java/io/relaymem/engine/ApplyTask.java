@@ -27,11 +27,12 @@ abstract class ApplyTask extends TaskQueue.Node {
     /** Whether all earlier tasks finish before this one starts, and it finishes before any later one starts. */
     boolean isSerial;
 
-    /** The changes of the bytes that count towards max-memory, of the excess overhead, and of the number of request ids. */
+    /** The changes of the logical bytes, of the excess overhead, and of the numbers of results and fingerprints. */
     long addedBytes;
 
     long addedOverheadExcess;
     long addedResultCount;
+    long addedFingerprintCount;
     /** The change of the partition's {@link MemoryStore#getDigest}. */
     long digestChange;
 

@@ -1,5 +1,6 @@
 package io.relaymem.engine;
 
+import io.relaymem.engine.archive.StoredPart;
 import io.relaymem.engine.snapshot.SnapshotLoader;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class EngineRestore {
     private final Runnable onFinish;
     private @Nullable SnapshotLoader loader;
+    private StoredPart.Source partSource = StoredPart.Source.NONE;
 
     EngineRestore(SnapshotLoader loader, Runnable onFinish) {
         this.loader = loader;
@@ -31,9 +33,14 @@ public final class EngineRestore {
         getLoader().verifyState();
     }
 
+    /** Like {@link EngineSnapshot#setPartSource}, before {@link #finish}. */
+    public synchronized void setPartSource(StoredPart.Source source) {
+        partSource = source;
+    }
+
     /** Verifies the state and makes the engine serve it. */
     public synchronized void finish() {
-        getLoader().finish();
+        getLoader().finish(partSource);
         loader = null;
         onFinish.run();
     }

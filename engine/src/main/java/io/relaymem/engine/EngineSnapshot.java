@@ -1,5 +1,6 @@
 package io.relaymem.engine;
 
+import io.relaymem.engine.archive.StoredPart;
 import io.relaymem.engine.snapshot.SnapshotStream;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.List;
 public final class EngineSnapshot {
     private final SnapshotStream stream;
     private final List<SnapshotPart> parts;
+    private StoredPart.Source partSource = StoredPart.Source.NONE;
 
     EngineSnapshot(SnapshotStream stream) {
         this.stream = stream;
@@ -35,9 +37,17 @@ public final class EngineSnapshot {
         return stream.read(target);
     }
 
-    /** Declares that all parts are durable and form the latest snapshot, so that the next one may retain them. */
+    /** Precedes {@link #commit} from cluster version 2 on, where the engine reads its fingerprints from the parts. */
+    public void setPartSource(StoredPart.Source source) {
+        partSource = source;
+    }
+
+    /**
+     * Declares that all parts are durable and form the latest snapshot, so that the next one may retain them. The parts of the
+     * previous snapshot must be readable until this returns.
+     */
     public void commit() {
-        stream.commit();
+        stream.commit(partSource);
     }
 
     /** Abandons the snapshot, unless it is committed. */

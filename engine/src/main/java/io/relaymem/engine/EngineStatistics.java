@@ -11,7 +11,7 @@ import io.relaymem.engine.store.RequestIdTable;
  * @param offHeapBytes the native memory in use, including indexes and request ids
  * @param requestIdAgeMs the age of the oldest request id at the last write, in whole-second precision
  * @param fingerprintCount the known request ids that are no UUIDv7
- * @param fingerprintBytes what those count towards {@code maxMemoryBytes}
+ * @param fingerprintBytes what those count towards {@code maxMemoryBytes}, which is nothing from cluster version 2 on
  */
 public record EngineStatistics(
         long memoryCount,
@@ -23,7 +23,8 @@ public record EngineStatistics(
         long requestIdBytes,
         long requestIdAgeMs,
         long fingerprintCount,
-        long fingerprintBytes) {
+        long fingerprintBytes,
+        long maxFingerprintCount) {
     static EngineStatistics of(EngineState state) {
 
         RequestIdTable requestIds = state.getRequestIds();
@@ -37,6 +38,7 @@ public record EngineStatistics(
                 requestIds.getLogicalBytes(),
                 Math.max(0, state.getLastTimestampMs() - requestIds.getOldestTimestampMs()),
                 requestIds.getFingerprintCount(),
-                requestIds.getFingerprintBytes());
+                state.getFingerprintBytes(),
+                state.getSettings().maxFingerprintCount());
     }
 }

@@ -9,6 +9,7 @@ import io.relaymem.engine.store.EarliestRecords;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.RequestIdTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -87,14 +88,16 @@ final class EntryDispatcher {
         } else if (isNewSecond || submittedIndex % ApplyTask.Sweep.INTERVAL == 0) {
             addSweeps(timestampMs, Command.readVersion(command));
         }
-        latestRequestTimeMs = Math.max(latestRequestTimeMs, Command.readRequestTimeMs(command));
+        long requestTimeMs = Command.readRequestTimeMs(command);
+        latestRequestTimeMs = Math.max(latestRequestTimeMs, requestTimeMs);
         bytesSinceSweep += command.capacity();
         recordTimestamp(timestampMs);
         int slot = Command.readSlot(command);
         lastChangeIndexes[slot] = submittedIndex;
         WriteTask task = new WriteTask(slot, epoch, submittedIndex, timestampMs, command, callback);
         task.isSlotOwned = state.getSlots().getTable().isOwned(slot);
-        boolean isWithinLimits = usage.reserveGrowth(task, state.getSettings());
+        boolean leavesFingerprint = RequestIdTable.leavesFingerprint(Command.readVersion(command), requestTimeMs);
+        boolean isWithinLimits = usage.reserveGrowth(task, leavesFingerprint, state.getSettings());
         boolean mayChangeVersion2Ids = lastVersion2Index > state.getAppliedIndex() || progress.canVersion2IdsShrink();
         task.isSerial = !isWithinLimits || mayChangeVersion2Ids;
         task.totalCheck = state.getQuotas().reserveGrowth(command);

@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.relaymem.api.HashSlots;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.engine.archive.RunSet;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.move.SlotTable;
@@ -25,7 +26,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deterministic state machine: memories, their indexes, request ids and settings, all in native memory.
+ * The deterministic state machine: memories, their indexes, request ids and settings, in native memory. Only fingerprints of
+ * request ids are read from the latest snapshot.
  *
  * <p>One thread submits the log's entries in order, and calls the methods that are not declared safe for any thread.
  * Any number of threads apply the entries through {@link #runApplyStep}, and no result depends on their interleaving, on a
@@ -36,6 +38,9 @@ public final class MemoryEngine implements AutoCloseable {
 
     /** A budget for {@link #runApplyStep} that takes about 0.1 ms. */
     public static final int STEP_BYTES = 32 << 10;
+
+    /** Rewriting this much takes as long as a slow read of one page. A leader then has about 700 such reads pending. */
+    private static final long BYTES_PER_DISK_READ = 3 << 19;
 
     private final EngineOptions options;
     private volatile LongSupplier overdueTimeSource = () -> Long.MIN_VALUE;
@@ -164,15 +169,21 @@ public final class MemoryEngine implements AutoCloseable {
         pollEntries();
     }
 
-    /** Estimates from the applied state how many stored bytes the updates in {@code command} rewrite. It takes no lock. */
+    /**
+     * Estimates from the applied state how many stored bytes the updates in {@code command} rewrite, and adds an equivalent of the
+     * disk reads for its request id. It takes no lock.
+     */
     public long estimateRewrittenBytes(byte[] command) {
         long updateCount = Command.countUpdates(command);
-        if (updateCount == 0) {
+        boolean hasRequestTime = Command.readRequestTimeMs(command) != Command.NO_REQUEST_TIME;
+        if (updateCount == 0 && hasRequestTime) {
             return 0;
         }
         int slot = Command.readSlot(new UnsafeBuffer(command));
-        return updateCount
-                * getState().getStores().get(EngineState.getPartition(slot)).getMaxRecordBytes(slot);
+        int partition = EngineState.getPartition(slot);
+        RunSet runs = getState().getRequestIds().getArchive(partition).getRuns();
+        return updateCount * getState().getStores().get(partition).getMaxRecordBytes(slot)
+                + (hasRequestTime ? 0 : runs.getRuns().size() * BYTES_PER_DISK_READ);
     }
 
     /**

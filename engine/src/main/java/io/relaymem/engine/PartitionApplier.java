@@ -266,10 +266,10 @@ final class PartitionApplier {
         task.addedBytes += sign * memories.getLogicalBytes();
         task.addedOverheadExcess += sign * memories.getOverheadExcess();
         if (task.isSerial) {
-            task.addedBytes += sign * requestIds.getFingerprintBytes();
+            task.addedFingerprintCount += sign * requestIds.getFingerprintCount();
             task.addedResultCount += sign * requestIds.getResultCount();
         } else {
-            task.addedBytes += sign * requestIds.getPartitionFingerprintBytes(partition);
+            task.addedFingerprintCount += sign * requestIds.getPartitionFingerprintCount(partition);
             task.addedResultCount += sign * requestIds.getPartitionResultCount(partition);
         }
     }

@@ -29,7 +29,9 @@ public enum WriteStatus {
     QUOTA_EXCEEDED,
     TOTAL_QUOTA_EXCEEDED,
     /** From cluster version 2. The cluster does not own the slot at this index. */
-    WRONG_CLUSTER;
+    WRONG_CLUSTER,
+    /** From cluster version 2. */
+    FINGERPRINTS_FULL;
 
     /** A correct cluster clock evicts no UUIDv7 that is younger. */
     private static final int MIN_EVICTED_AGE_SECONDS = 300;
@@ -76,9 +78,14 @@ public enum WriteStatus {
                         "the write would exceed max-memory; forget memories or raise the limit"
                                 + (Uuid7.parseTimeMs(request.requestId()) == Command.NO_REQUEST_TIME
                                         ? ". " + requestId
-                                                + " is not a UUIDv7, so the fingerprints of such ids count too;"
+                                                + " is not a UUIDv7, so at cluster version 1 the fingerprints of such ids count too;"
                                                 + " if request_ids.fingerprint_bytes in the status is large, send UUIDv7 ids"
                                         : ""));
+            case FINGERPRINTS_FULL ->
+                new RequestException(
+                        ErrorCode.MEMORY_FULL,
+                        requestId + " is not a UUIDv7, and the fingerprints of such ids have reached max-fingerprints;"
+                                + " send UUIDv7 ids, raise that limit, or set a fingerprint retention");
             case QUOTA_EXCEEDED, TOTAL_QUOTA_EXCEEDED ->
                 new RequestException(
                         ErrorCode.QUOTA_EXCEEDED,

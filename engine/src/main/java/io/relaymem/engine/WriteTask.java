@@ -137,7 +137,7 @@ final class WriteTask extends ApplyTask {
     private @Nullable ApplyResult applyCommand(
             EngineState state, MemoryStore memories, PreparedCommand prepared, int budgetBytes) {
         Command command = prepared.getCommand();
-        int fingerprintBytes = RequestIdTable.getFingerprintBytes(command);
+        int fingerprintBytes = state.getFingerprintBytes(command);
         if (transaction == null) {
             if (command.version() != Command.VERSION_2) {
                 memories.getExpirer().expireNamespace(prepared, timestampMs);
@@ -207,6 +207,11 @@ final class WriteTask extends ApplyTask {
                 > state.getWallOffset().toLatestWallClockMs(timestampMs) + MAX_REQUEST_TIME_LEAD_MS) {
             return createResult(WriteStatus.REQUEST_ID_IN_FUTURE, 0);
         }
+        if (isSerial
+                && RequestIdTable.leavesFingerprint(command)
+                && requestIds.getFingerprintCount() >= state.getSettings().getFingerprintLimit()) {
+            return createResult(WriteStatus.FINGERPRINTS_FULL, 0);
+        }
         boolean isTableFull =
                 isSerial && requestIds.getResultCount() >= state.getSettings().maxRequestIdCount();
         return isTableFull ? createResult(WriteStatus.OVERLOADED, 0) : null;
@@ -219,7 +224,7 @@ final class WriteTask extends ApplyTask {
 
     private boolean canStoreChanges(EngineState state, Command command, Transaction staged) {
         Transaction.Growth growth = staged.computeGrowth();
-        long byteCount = growth.logicalBytes() + RequestIdTable.getFingerprintBytes(command);
+        long byteCount = growth.logicalBytes() + state.getFingerprintBytes(command);
         return canAddBytes(state, command, byteCount, growth.overheadExcess());
     }
 

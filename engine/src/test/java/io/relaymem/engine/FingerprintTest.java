@@ -24,9 +24,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Request ids without a time stay known after their results are evicted, and count towards max-memory. */
+/** Request ids without a time stay known after their results are evicted, and count towards max-memory at cluster version 1. */
 final class FingerprintTest {
     /** A partition keeps one result beyond the retention. */
     private static final int MAX_MEMORY_BYTES = 16_000;
@@ -116,8 +115,8 @@ final class FingerprintTest {
     }
 
     @Test
-    @ExpectedToFail(value = "By default, no fingerprint is ever freed", withExceptions = AssertionError.class)
     void idsWithoutATimeDoNotFillMaxMemory() {
+        driver.finalizeUpgrade();
         Operation remember = createRemember("m", "tea", null);
         for (int number = 0; number < 2 * MAX_MEMORY_BYTES / Long.BYTES; number++) {
             driver.log.nowMs += DAY_MS;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.RequestIds;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -33,6 +34,15 @@ final class RequestIdDriver implements AutoCloseable {
     void setWallOffsetMs(long offsetMs) {
         wallOffsetMs = offsetMs;
         log.engine.applyWallOffset(log.getNextIndex(), log.nowMs, offsetMs);
+    }
+
+    /** Raises the cluster version to 2. */
+    void finalizeUpgrade() {
+        applySettings(log.engine.getSettings().withClusterVersion(2).encode());
+    }
+
+    void applySettings(byte[] payload) {
+        log.engine.applySettings(log.getNextIndex(), ByteBuffer.wrap(payload), 0, payload.length);
     }
 
     String createUuid7(long timeMs) {

@@ -104,6 +104,39 @@ class SlotCopyTest {
     }
 
     @Test
+    void fingerprintsMoveWhileSnapshotsStoreAndMergeThem() {
+        // A partition then writes a run of four fingerprints.
+        byte[] change = source.engine.getSettings().encodeChange(100_000L, null);
+        source.engine.applySettings(source.getNextIndex(), Buffers.wrap(change), 0, change.length);
+        SplittableRandom random = new SplittableRandom(1);
+        slots.set(0, 5_000);
+        slots.set(9_000, HashSlots.SLOT_COUNT);
+        SnapshotCopy sourceSnapshot = null;
+        for (int step = 0; step < 20_000; step++) {
+            List.of(source, target, targetReplica).forEach(driver -> driver.nowMs += 100);
+            writes.add(createWrite("n" + random.nextInt(60), "id-" + step, Requests.createForget("m")));
+            results.add(source.applyWrite(writes.getLast()));
+            if (step % 400 == 0) {
+                sourceSnapshot = new SnapshotCopy(source.engine, sourceSnapshot).readAll();
+                source.freeAllGarbage();
+            }
+            if (step == 15_000) {
+                beginMove();
+            } else if (step > 15_000 && step % 20 == 0) {
+                copyChunk(random.nextInt(EngineState.PARTITION_COUNT), 1);
+            }
+        }
+
+        finishMove();
+
+        for (int i = 0; i < writes.size(); i++) {
+            if (slots.get(HashSlots.computeSlot(writes.get(i).namespace()))) {
+                assertRetryIsNotApplied(writes.get(i), results.get(i));
+            }
+        }
+    }
+
+    @Test
     void sealedSlotRefusesWritesAndRecallsWithoutRecordingTheRequestId() {
         slots.set(HashSlots.computeSlot(toBytes("moving")));
         source.applyOperations("moving", createRemember("a", "text", null));

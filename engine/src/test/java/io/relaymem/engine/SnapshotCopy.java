@@ -2,6 +2,7 @@ package io.relaymem.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.engine.archive.StoredPart;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -46,6 +47,7 @@ final class SnapshotCopy {
         parts.put(unreadPartIds.remove(), currentPart.toByteArray());
         currentPart.reset();
         if (unreadPartIds.isEmpty()) {
+            snapshot.setPartSource(this::openPart);
             snapshot.commit();
         }
         return unreadPartIds.isEmpty();
@@ -75,6 +77,12 @@ final class SnapshotCopy {
                 restore.write(ByteBuffer.wrap(bytes, offset, Math.min(chunkBytes, bytes.length - offset)));
             }
         });
+        restore.setPartSource(this::openPart);
         restore.finish();
+    }
+
+    private StoredPart openPart(long id) {
+        byte[] bytes = parts.get(id);
+        return (target, offset) -> target.put(bytes, (int) offset, target.remaining());
     }
 }

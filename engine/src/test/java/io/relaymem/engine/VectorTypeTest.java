@@ -145,7 +145,8 @@ final class VectorTypeTest {
         settings = settings.applyEntry(Buffers.wrap(settings.encodeChange(6L, null)), false);
         assertThat(settings.getWriteVectorType()).isEqualTo(VectorType.INT8);
 
-        settings = settings.applyEntry(Buffers.wrap(settings.encodeChange(null, null, VectorType.FLOAT16)), false);
+        settings =
+                settings.applyEntry(Buffers.wrap(settings.encodeChange(null, null, VectorType.FLOAT16, null)), false);
         assertThat(settings.getWriteVectorType()).isEqualTo(VectorType.FLOAT16);
         assertThat(settings.maxMemoryBytes()).isEqualTo(6);
     }

@@ -81,7 +81,7 @@ class VectorValidityTest extends SharedNamespaceFixture {
     }
 
     private void changeVectorType(String vectorType) {
-        cluster.changeSettings(new SettingsChange(null, null, vectorType));
+        cluster.changeSettings(new SettingsChange(null, null, vectorType, null));
         Polling.waitUntil(
                 "the type on all nodes",
                 Duration.ofMinutes(1),

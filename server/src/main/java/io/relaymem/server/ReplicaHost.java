@@ -25,6 +25,7 @@ import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.NodeAddress;
@@ -502,7 +503,18 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
                                     NodeVersions.FIRST_VERSION),
                             membership,
                             List.of()),
-                    new EngineStatistics(0, 0, 0, config.settings().maxMemoryBytes(), 0, 0, 0, 0, 0, 0),
+                    new EngineStatistics(
+                            0,
+                            0,
+                            0,
+                            config.settings().maxMemoryBytes(),
+                            0,
+                            0,
+                            0,
+                            0,
+                            0,
+                            0,
+                            Settings.DEFAULT_MAX_FINGERPRINT_COUNT),
                     EngineOptions.of(
                                     config.settings().dimension(),
                                     config.settings().maxMemoryBytes())

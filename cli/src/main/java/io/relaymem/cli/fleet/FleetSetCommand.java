@@ -69,6 +69,7 @@ final class FleetSetCommand implements Runnable {
                     .put("name", name)
                     .put("max_memory_bytes", status.getMaxMemoryBytes())
                     .put("fingerprint_retention_ms", status.getFingerprintRetentionMs())
+                    .put("max_fingerprints", status.getMaxFingerprints())
                     .put("vector_type", status.getVectorType());
             text.add(name + ": " + TextReports.formatSettings(status));
         });

@@ -27,6 +27,13 @@ public final class SettingsOptions {
     private @Nullable Long fingerprintRetentionMs;
 
     @Option(
+            names = "--max-fingerprints",
+            paramLabel = "COUNT",
+            description =
+                    "The limit on the known request ids other than UUIDv7. Each takes 10 bytes of every node's disk.")
+    private @Nullable Long maxFingerprints;
+
+    @Option(
             names = "--vector-type",
             paramLabel = "TYPE",
             description = "How later writes store their vectors: float32, float16 or int8.")
@@ -56,6 +63,6 @@ public final class SettingsOptions {
     }
 
     public SettingsChange createChange() {
-        return new SettingsChange(maxMemoryBytes, fingerprintRetentionMs, vectorType);
+        return new SettingsChange(maxMemoryBytes, fingerprintRetentionMs, vectorType, maxFingerprints);
     }
 }

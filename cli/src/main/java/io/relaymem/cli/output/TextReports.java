@@ -5,6 +5,7 @@ import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.admin.DigestReport;
 import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.engine.format.Settings;
 import io.relaymem.server.config.SettingsChange;
 import io.relaymem.server.zone.Zones;
 import java.util.ArrayList;
@@ -35,6 +36,9 @@ public final class TextReports {
         long retentionMs = status.getFingerprintRetentionMs();
         return "max-memory " + status.getMaxMemoryBytes() + " bytes, fingerprint-retention "
                 + (retentionMs == SettingsChange.UNLIMITED_RETENTION ? "unlimited" : retentionMs + " ms")
+                + (status.getMaxFingerprints() == Settings.DEFAULT_MAX_FINGERPRINT_COUNT
+                        ? ""
+                        : ", max-fingerprints " + status.getMaxFingerprints())
                 + (status.getVectorType().equals("float32") ? "" : ", vector-type " + status.getVectorType());
     }
 

@@ -6,6 +6,7 @@ import io.relaymem.cluster.ClusterException;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Owner;
 import io.relaymem.consensus.view.Phase;
+import io.relaymem.engine.format.Settings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -146,6 +147,10 @@ public record NodeStatus(
 
     public long getFingerprintRetentionMs() {
         return json.at("/settings/fingerprint_retention_ms").asLong();
+    }
+
+    public long getMaxFingerprints() {
+        return json.at("/settings/max_fingerprints").asLong(Settings.DEFAULT_MAX_FINGERPRINT_COUNT);
     }
 
     public String getVectorType() {

@@ -210,7 +210,10 @@ public final class FleetResizer {
     private void copyConfiguration(ClusterAdmin source, ClusterAdmin target) {
         NodeStatus status = NodeStatus.fromJson(source.fetchJson("/v1/status"));
         var _ = target.changeSettings(new SettingsChange(
-                status.getMaxMemoryBytes(), status.getFingerprintRetentionMs(), status.getVectorType()));
+                status.getMaxMemoryBytes(),
+                status.getFingerprintRetentionMs(),
+                status.getVectorType(),
+                status.getMaxFingerprints()));
         FleetQuotas.copyQuotas(source, target);
         List<String> drainedZones = Zones.parseStatus(status.json()).drainedZones();
         if (!drainedZones.isEmpty()) {

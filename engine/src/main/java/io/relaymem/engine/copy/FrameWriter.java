@@ -45,6 +45,11 @@ final class FrameWriter implements RequestIdExport.Sink {
     }
 
     @Override
+    public void addFingerprint(long fingerprint) {
+        beginRequestId(RequestIdExport.Kind.FINGERPRINT).putLong(fingerprint);
+    }
+
+    @Override
     public void addInterval(int slot, long interval) {
         beginRequestId(RequestIdExport.Kind.INTERVAL).putLong(slot).putLong(interval);
     }

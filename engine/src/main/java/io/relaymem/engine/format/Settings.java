@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision the number of changes since the cluster was created
  * @param clusterVersion selects the formats and the rules of applying; it never decreases
  * @param vectorType how new writes store their vectors, from cluster version 2; null only in a change that keeps it
+ * @param maxFingerprintCount from cluster version 2, the number of fingerprints at which a write that leaves another is refused
  */
 public record Settings(
         long maxMemoryBytes,
@@ -22,8 +23,12 @@ public record Settings(
         long fingerprintRetentionMs,
         long revision,
         int clusterVersion,
-        @Nullable VectorType vectorType) {
+        @Nullable VectorType vectorType,
+        long maxFingerprintCount) {
     public static final long UNLIMITED_RETENTION = Long.MAX_VALUE;
+
+    /** 99 days at 350 writes per second, in 30 GB of disk. */
+    public static final long DEFAULT_MAX_FINGERPRINT_COUNT = 3_000_000_000L;
 
     private static final int VERSION_1_BYTES = 1 + 2 * Long.BYTES + 2 * Integer.BYTES;
     private static final int VERSION_2_BYTES = VERSION_1_BYTES + 2 * Long.BYTES;
@@ -32,7 +37,7 @@ public record Settings(
     private static final byte VERSION_1 = 1;
     private static final byte VERSION_2 = 2;
 
-    /** Adds the cluster version and the vector type, and is written only if that version is above 1. */
+    /** Adds the cluster version, the vector type and the limit of fingerprints, and is written only if that version is above 1. */
     private static final byte FORMAT_VERSION = 3;
 
     /** Creates settings of cluster version 1. */
@@ -51,7 +56,8 @@ public record Settings(
                 fingerprintRetentionMs,
                 revision,
                 1,
-                VectorType.FLOAT32);
+                VectorType.FLOAT32,
+                DEFAULT_MAX_FINGERPRINT_COUNT);
     }
 
     public static Settings decode(ByteBuffer input) {
@@ -68,7 +74,8 @@ public record Settings(
                 version == VERSION_1 ? UNLIMITED_RETENTION : input.getLong(),
                 version == VERSION_1 ? 0 : input.getLong(),
                 version == FORMAT_VERSION ? input.get() : 1,
-                version == FORMAT_VERSION ? decodeVectorType(input.get()) : VectorType.FLOAT32);
+                version == FORMAT_VERSION ? decodeVectorType(input.get()) : VectorType.FLOAT32,
+                version == FORMAT_VERSION ? input.getLong() : DEFAULT_MAX_FINGERPRINT_COUNT);
     }
 
     private static @Nullable VectorType decodeVectorType(byte ordinal) {
@@ -80,8 +87,17 @@ public record Settings(
         return clusterVersion == 1 || vectorType == null ? VectorType.FLOAT32 : vectorType;
     }
 
+    /** Returns whether fingerprints are stored on disk, and have a limit of their own instead of counting towards max-memory. */
+    public boolean archivesFingerprints() {
+        return clusterVersion > 1;
+    }
+
+    public long getFingerprintLimit() {
+        return archivesFingerprints() ? maxFingerprintCount : Long.MAX_VALUE;
+    }
+
     public byte[] encode() {
-        ByteBuffer output = Buffers.allocate(VERSION_2_BYTES + (clusterVersion == 1 ? 0 : 2))
+        ByteBuffer output = Buffers.allocate(VERSION_2_BYTES + (clusterVersion == 1 ? 0 : 2 + Long.BYTES))
                 .put(clusterVersion == 1 ? VERSION_2 : FORMAT_VERSION)
                 .putLong(maxMemoryBytes)
                 .putLong(requestIdRetentionMs)
@@ -90,7 +106,10 @@ public record Settings(
                 .putLong(fingerprintRetentionMs)
                 .putLong(revision);
         byte typeOrdinal = (byte) (vectorType == null ? UNCHANGED : vectorType.ordinal());
-        return (clusterVersion == 1 ? output : output.put((byte) clusterVersion).put(typeOrdinal)).array();
+        return (clusterVersion == 1
+                        ? output
+                        : output.put((byte) clusterVersion).put(typeOrdinal).putLong(maxFingerprintCount))
+                .array();
     }
 
     public Settings withClusterVersion(int value) {
@@ -102,7 +121,8 @@ public record Settings(
                 fingerprintRetentionMs,
                 revision,
                 value,
-                vectorType);
+                vectorType,
+                maxFingerprintCount);
     }
 
     public Settings withVectorType(@Nullable VectorType value) {
@@ -114,23 +134,39 @@ public record Settings(
                 fingerprintRetentionMs,
                 revision,
                 clusterVersion,
+                value,
+                maxFingerprintCount);
+    }
+
+    private Settings withMaxFingerprintCount(long value) {
+        return new Settings(
+                maxMemoryBytes,
+                requestIdRetentionMs,
+                maxRequestIdCount,
+                maxExpiriesPerEntry,
+                fingerprintRetentionMs,
+                revision,
+                clusterVersion,
+                vectorType,
                 value);
     }
 
     /** Returns the payload of an entry that creates the next revision. A null argument keeps the value in force. */
     public byte[] encodeChange(@Nullable Long newMaxMemoryBytes, @Nullable Long newFingerprintRetentionMs) {
-        return encodeChange(newMaxMemoryBytes, newFingerprintRetentionMs, null);
+        return encodeChange(newMaxMemoryBytes, newFingerprintRetentionMs, null, null);
     }
 
-    /** {@code newVectorType} has no effect at cluster version 1. */
+    /** {@code newVectorType} and {@code newMaxFingerprintCount} have no effect at cluster version 1. */
     public byte[] encodeChange(
             @Nullable Long newMaxMemoryBytes,
             @Nullable Long newFingerprintRetentionMs,
-            @Nullable VectorType newVectorType) {
+            @Nullable VectorType newVectorType,
+            @Nullable Long newMaxFingerprintCount) {
         return createRevision(
                         Objects.requireNonNullElse(newMaxMemoryBytes, UNCHANGED),
                         Objects.requireNonNullElse(newFingerprintRetentionMs, UNCHANGED))
                 .withVectorType(newVectorType)
+                .withMaxFingerprintCount(Objects.requireNonNullElse(newMaxFingerprintCount, UNCHANGED))
                 .encode();
     }
 
@@ -156,7 +192,11 @@ public record Settings(
                                 ? fingerprintRetentionMs
                                 : proposed.fingerprintRetentionMs)
                 .withVectorType(
-                        proposed.clusterVersion == 1 || proposed.vectorType == null ? vectorType : proposed.vectorType);
+                        proposed.clusterVersion == 1 || proposed.vectorType == null ? vectorType : proposed.vectorType)
+                .withMaxFingerprintCount(
+                        proposed.clusterVersion == 1 || proposed.maxFingerprintCount == UNCHANGED
+                                ? maxFingerprintCount
+                                : proposed.maxFingerprintCount);
     }
 
     /** Settings that format version 1 can express keep its hash, which the digests in its snapshots include. */
@@ -178,6 +218,7 @@ public record Settings(
                 newFingerprintRetentionMs,
                 revision + 1,
                 clusterVersion,
-                vectorType);
+                vectorType,
+                maxFingerprintCount);
     }
 }

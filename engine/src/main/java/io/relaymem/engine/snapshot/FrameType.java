@@ -2,10 +2,10 @@ package io.relaymem.engine.snapshot;
 
 /**
  * The kinds of frame in a snapshot part. A frame is its payload's 32-bit length, the ordinal of its type, and the
- * payload. A snapshot's parts are a summary, ranges of request ids, a base of all memories, and any number of deltas.
+ * payload. A snapshot's parts are a summary, ranges of request ids, a base of all memories, any number of deltas, and runs of fingerprints.
  */
 enum FrameType {
-    /** A {@link Summary}, which starts with the format version. It is the only frame of the first part. */
+    /** A {@link Summary}, which starts with the format version. It starts the first part. */
     SUMMARY,
     /** Starts a base or a delta. */
     MEMORIES,
@@ -20,7 +20,11 @@ enum FrameType {
     /** A time up to which the namespace's records have expired. In a delta, it follows the namespace's records. */
     EXPIRY,
     /** The index of a log of the request-id table, an offset in it, then the entries from that offset. */
-    REQUEST_ID_LOG;
+    REQUEST_ID_LOG,
+    /** From cluster version 2 on, in the summary's part: a partition, then archived fingerprints with their days. */
+    PENDING_FINGERPRINTS,
+    /** From cluster version 2 on: a block of a sorted run, whose part has no other frames. */
+    FINGERPRINT_BLOCK;
 
     static final int HEADER_BYTES = Integer.BYTES + 1;
     static final int MAX_PAYLOAD_BYTES = 4 << 20;

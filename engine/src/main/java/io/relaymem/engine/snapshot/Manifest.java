@@ -15,10 +15,11 @@ record Manifest(
         long summaryPartId,
         List<Long> memoryPartIds,
         List<RequestIdPart> requestIdParts,
+        List<Long> fingerprintPartIds,
         List<Long> deletionOffsets,
         long unstoredBytes) {
     /** The manifest of a state that has no snapshot. */
-    static final Manifest EMPTY = new Manifest(0, 0, List.of(), List.of(), List.of(), 0);
+    static final Manifest EMPTY = new Manifest(0, 0, List.of(), List.of(), List.of(), List.of(), 0);
 
     List<Long> getPartIds() {
         List<Long> ids = new ArrayList<>();
@@ -26,6 +27,7 @@ record Manifest(
 
         requestIdParts.forEach(part -> ids.add(part.getId()));
         ids.addAll(memoryPartIds);
+        ids.addAll(fingerprintPartIds);
         return ids;
     }
 }

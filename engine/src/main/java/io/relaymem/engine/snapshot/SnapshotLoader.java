@@ -1,5 +1,6 @@
 package io.relaymem.engine.snapshot;
 
+import io.relaymem.engine.archive.StoredPart;
 import io.relaymem.engine.offheap.ByteLog;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.IndexedLog;
@@ -29,6 +30,7 @@ public final class SnapshotLoader {
     private final FrameQueue frames = new FrameQueue();
     private final List<Long> memoryPartIds = new ArrayList<>();
     private final Map<Long, RequestIdPart> requestIdParts = new LinkedHashMap<>();
+    private final FingerprintParts fingerprints;
     private final MemoryLoader memoryLoader;
     private final List<TaskSequence> requestIdIndexing;
     private @Nullable Summary summary;
@@ -42,6 +44,7 @@ public final class SnapshotLoader {
         this.state = state;
 
         this.planner = planner;
+        this.fingerprints = new FingerprintParts(state);
         this.memoryLoader = threadCount == 1
                 ? new PrefetchingMemoryLoader(state, _ -> true)
                 : new ParallelMemoryLoader(state, threadCount);
@@ -79,8 +82,9 @@ public final class SnapshotLoader {
     }
 
     /** Verifies the state, and lets the next snapshot retain the parts. */
-    public void finish() {
+    public void finish(StoredPart.Source source) {
         verifyState();
+        fingerprints.installRuns(source);
         long index = Objects.requireNonNull(verifiedSummary).index();
         for (MemoryStore memories : state.getStores()) {
             ByteLog deletions = memories.getDeletions();
@@ -94,6 +98,7 @@ public final class SnapshotLoader {
                 summaryPartId,
                 memoryPartIds,
                 List.copyOf(requestIdParts.values()),
+                fingerprints.getPartIds(),
                 planner.getDeletionOffsets(),
                 0));
         state.setAppliedIndex(index);
@@ -123,6 +128,8 @@ public final class SnapshotLoader {
             case DELETIONS, NAMESPACE, RECORD, EXPIRY -> memoryLoader.loadFrame(type, payload);
             case REQUEST_IDS -> restoreRequestIds(0, payload);
             case REQUEST_ID_LOG -> restoreRequestIds(Byte.toUnsignedInt(payload.get()), payload);
+            case PENDING_FINGERPRINTS -> fingerprints.loadPendingFrame(payload);
+            case FINGERPRINT_BLOCK -> fingerprints.loadBlockFrame(partId, payload);
         }
     }
 

@@ -45,27 +45,28 @@ public final class SnapshotPlanner {
         long summaryPartId = Collections.max(previous.getPartIds()) + 1;
         byte[] summary = Summary.of(state).encode();
         List<PartEncoder> encoders = new ArrayList<>();
-        encoders.add(output -> {
-            output.addFrame(FrameType.SUMMARY, summary);
-            return false;
-        });
+        FingerprintParts fingerprints = new FingerprintParts(state);
+        encoders.add(fingerprints.createSummaryEncoder(summary));
         boolean isDelta = !full && canWriteDelta();
 
         List<Runnable> requestIdChecks = new ArrayList<>();
         List<RequestIdPart> requestIdParts = planRequestIdParts(summaryPartId + 1, encoders, requestIdChecks);
         List<Long> memoryPartIds = planMemoryParts(isDelta, summaryPartId + 3, encoders);
+        fingerprints.planParts(summaryPartId + 4, state.getSettings().maxMemoryBytes(), encoders, requestIdChecks);
         Manifest manifest = new Manifest(
                 state.getAppliedIndex(),
                 summaryPartId,
                 memoryPartIds,
                 requestIdParts,
+                fingerprints.getPartIds(),
                 getDeletionOffsets(),
                 isDelta
                         ? previous.unstoredBytes()
                         : state.sumStores(MemoryStore::getInsertedBytes)
                                 - state.sumStores(MemoryStore::getLogicalBytes));
         encoders.add(appendChecks(encoders.removeLast(), requestIdChecks));
-        openStream = new SnapshotStream(manifest, encoders, state.getSignals()::setGarbageInAllPartitions);
+        openStream =
+                new SnapshotStream(manifest, encoders, fingerprints, state.getSignals()::setGarbageInAllPartitions);
         return openStream;
     }
 

@@ -1,5 +1,6 @@
 package io.relaymem.engine.snapshot;
 
+import io.relaymem.engine.archive.StoredPart;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,12 +19,14 @@ public final class SnapshotStream {
 
     private final Manifest manifest;
     private final Deque<PartEncoder> encoders;
+    private final FingerprintParts fingerprints;
     private final Runnable onFinish;
     private final FrameQueue frames = new FrameQueue();
     private boolean hasMoreFrames = true;
     private volatile Status status = Status.OPEN;
 
-    SnapshotStream(Manifest manifest, List<PartEncoder> encoders, Runnable onFinish) {
+    SnapshotStream(Manifest manifest, List<PartEncoder> encoders, FingerprintParts fingerprints, Runnable onFinish) {
+        this.fingerprints = fingerprints;
         this.onFinish = onFinish;
         this.manifest = manifest;
         this.encoders = new ArrayDeque<>(encoders);
@@ -63,9 +66,12 @@ public final class SnapshotStream {
         return -1;
     }
 
-    public synchronized void commit() {
+    public synchronized void commit(StoredPart.Source source) {
         if (!encoders.isEmpty()) {
             throw new IllegalStateException("cannot commit a snapshot with " + encoders.size() + " unread parts");
+        }
+        if (status == Status.OPEN) {
+            fingerprints.installRuns(source);
         }
         finishWith(Status.COMMITTED);
     }

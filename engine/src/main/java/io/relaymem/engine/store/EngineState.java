@@ -63,6 +63,7 @@ public final class EngineState implements AutoCloseable {
         sections.addSection(SummarySection.Id.SLOTS, slots);
         this.requestIds = new RequestIdTable(this::createAllocator, tableHasher.hashLongToLong(0));
         sections.addSection(SummarySection.Id.REQUEST_IDS, requestIds);
+        sections.addSection(SummarySection.Id.FINGERPRINTS, new FingerprintDays(requestIds.getArchives()));
     }
 
     /** The remainder spreads the contiguous slot range of one cluster over all partitions. */
@@ -112,9 +113,14 @@ public final class EngineState implements AutoCloseable {
         return chunks.getReservedBytes() + countSearchIndexBytes();
     }
 
-    /** Returns what counts towards max-memory, without the {@link Overhead}. */
-    public long getUsedBytes() {
-        return sumStores(MemoryStore::getLogicalBytes) + requestIds.getFingerprintBytes();
+    /** Returns what the fingerprints count towards max-memory. */
+    public long getFingerprintBytes() {
+        return requestIds.getFingerprintCount() * RequestIdTable.getBytesPerFingerprint(settings);
+    }
+
+    /** Returns what the request id of {@code command} counts towards max-memory. */
+    public int getFingerprintBytes(Command command) {
+        return RequestIdTable.leavesFingerprint(command) ? RequestIdTable.getBytesPerFingerprint(settings) : 0;
     }
 
     public long getOverheadExcess() {
@@ -131,9 +137,8 @@ public final class EngineState implements AutoCloseable {
      * Since command version 4, fingerprints count only for a write that adds one.
      */
     public boolean canAddBytes(Command command, long addedBytes, long addedExcess) {
-        boolean countsFingerprints =
-                command.version() <= Command.VERSION_3 || RequestIdTable.getFingerprintBytes(command) > 0;
-        long usedBytes = countsFingerprints ? getUsedBytes() : sumStores(MemoryStore::getLogicalBytes);
+        boolean countsFingerprints = command.version() <= Command.VERSION_3 || getFingerprintBytes(command) > 0;
+        long usedBytes = sumStores(MemoryStore::getLogicalBytes) + (countsFingerprints ? getFingerprintBytes() : 0);
         long overheadBytes = computeOverheadBytes(0);
         long growthBytes = addedBytes + computeOverheadBytes(addedExcess) - overheadBytes;
         return growthBytes <= 0 || growthBytes <= settings.maxMemoryBytes() - usedBytes - overheadBytes;

@@ -15,16 +15,26 @@ import java.nio.ByteBuffer;
  *
  * <p>An entry whose high 32 bits are zero is a time marker. It holds a second at or before which the ids up to the next
  * marker were written. Markers are at least one result retention apart.
+ *
+ * <p>From cluster version 2 on, those with a slot go to the {@link FingerprintArchive} instead, and the earlier ones follow.
  */
 final class Fingerprints {
     static final int BYTES = Long.BYTES;
 
     private final IndexedLog log;
+    private final FingerprintArchive archive;
+    private final boolean hasSlots;
     private long removedMarkerSecond;
     private long addedMarkerSecond;
 
-    Fingerprints(Allocator allocator, long hashSeed) {
+    Fingerprints(Allocator allocator, long hashSeed, boolean hasSlots) {
+        this.hasSlots = hasSlots;
         log = new IndexedLog(allocator, hashSeed, BYTES, BYTES);
+        archive = new FingerprintArchive(allocator, hashSeed);
+    }
+
+    FingerprintArchive getArchive() {
+        return archive;
     }
 
     IndexedLog getLog() {
@@ -32,10 +42,23 @@ final class Fingerprints {
     }
 
     boolean containsFingerprint(long fingerprint) {
-        return log.findEntry(toEntryValue(fingerprint), 0) != NULL;
+        return isInMemory(fingerprint) || isOnDisk(fingerprint);
+    }
+
+    boolean isInMemory(long fingerprint) {
+        return log.findEntry(toEntryValue(fingerprint), 0) != NULL || archive.isPending(toEntryValue(fingerprint));
+    }
+
+    /** See {@link FingerprintArchive#isStored}. */
+    boolean isOnDisk(long fingerprint) {
+        return archive.isStored(toEntryValue(fingerprint));
     }
 
     void addFingerprint(long fingerprint, long writtenAtMs, EvictionPolicy policy) {
+        if (isArchiving(policy)) {
+            archive.addFingerprint(toEntryValue(fingerprint), writtenAtMs);
+            return;
+        }
         if (writtenAtMs > addedMarkerSecond * MS_PER_SECOND) {
             addedMarkerSecond = Math.ceilDiv(writtenAtMs + policy.settings().requestIdRetentionMs(), MS_PER_SECOND);
             appendValue(addedMarkerSecond);
@@ -65,6 +88,25 @@ final class Fingerprints {
         return removedCount;
     }
 
+    /** Returns whether {@link #updateArchive} has work. */
+    boolean isArchiveOutdated(EvictionPolicy policy) {
+        return isArchiving(policy) && (log.getEntryCount() > 0 || archive.hasExpiredDay(policy));
+    }
+
+    /** Moves up to {@code maxCount} entries of cluster version 1 to the archive. Returns how many fingerprints have expired there. */
+    long updateArchive(int maxCount, EvictionPolicy policy) {
+        for (int i = 0; i < maxCount && log.getEntryCount() > 0; i++) {
+            long value = getLong(log.getFirstEntry());
+            if (isMarker(value)) {
+                removedMarkerSecond = value;
+            } else {
+                archive.addFingerprint(value, removedMarkerSecond * MS_PER_SECOND);
+            }
+            log.removeFirstEntry();
+        }
+        return archive.removeExpired(policy);
+    }
+
     long getDigest() {
         return addedMarkerSecond == 0
                 ? 0
@@ -78,6 +120,10 @@ final class Fingerprints {
     void restoreMarkers(ByteBuffer input) {
         removedMarkerSecond = input.getLong();
         addedMarkerSecond = input.getLong();
+    }
+
+    private boolean isArchiving(EvictionPolicy policy) {
+        return hasSlots && policy.settings().archivesFingerprints();
     }
 
     private void appendValue(long value) {

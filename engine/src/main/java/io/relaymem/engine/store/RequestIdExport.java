@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Follows the request ids of some slots of one partition. Each of its logs is read once, in order. An id that leaves a log
- * before it is read has entered a later log or the evicted intervals, which are then sent again.
+ * before it is read has entered a later log, the {@link ArchiveExport archive} or the evicted intervals, which are then sent again.
  */
 public final class RequestIdExport {
     /** The forms of an id, in the order of {@link RequestIdPartition#getLogs}. The ordinals are stored in logs. */
@@ -35,6 +35,8 @@ public final class RequestIdExport {
     public interface Sink {
         void addEntry(Kind kind, long address);
 
+        void addFingerprint(long fingerprint);
+
         void addInterval(int slot, long interval);
     }
 
@@ -43,11 +45,13 @@ public final class RequestIdExport {
     private final RequestIdPartition partition;
     private final BitSet slots;
     private final long[] offsets = new long[RequestIdTable.LOGS_PER_PARTITION];
+    private final ArchiveExport archive;
     private boolean needsIntervals = true;
 
     public RequestIdExport(RequestIdTable table, int partition, BitSet slots) {
         this.partition = table.getPartition(partition);
         this.slots = slots;
+        this.archive = new ArchiveExport(table.getArchive(partition), slots);
     }
 
     /** Reads about {@code budgetBytes} of the logs, as the partition's writer. Returns whether no id remains. */
@@ -69,6 +73,9 @@ public final class RequestIdExport {
                     offsets[i] += range.length();
                     remainingBytes -= range.length();
                 }
+            }
+            if (!archive.exportFingerprints(remainingBytes, sink::addFingerprint)) {
+                return false;
             }
             if (needsIntervals) {
                 slots.stream()

@@ -29,6 +29,11 @@ public final class RequestIdImport {
     public void addEntry(RequestIdExport.Kind kind, byte[] entry) {
         ByteBuffer fields = Buffers.wrap(entry);
         long key = fields.getLong();
+        // Outside the lock, because this reads the disk.
+        if (kind == RequestIdExport.Kind.FINGERPRINT
+                && partition.getFingerprints().containsFingerprint(key)) {
+            return;
+        }
         partition.changeIds(() -> {
             switch (kind) {
                 case RESULT -> addResult(key, fields.getInt(), entry);
@@ -58,9 +63,7 @@ public final class RequestIdImport {
     }
 
     private void addFingerprint(long fingerprint) {
-        if (!partition.getFingerprints().containsFingerprint(fingerprint)) {
-            partition.getFingerprints().addFingerprint(fingerprint, policy.timestampMs(), policy);
-            partition.addFingerprintCount(1);
-        }
+        partition.getFingerprints().addFingerprint(fingerprint, policy.timestampMs(), policy);
+        partition.addFingerprintCount(1);
     }
 }

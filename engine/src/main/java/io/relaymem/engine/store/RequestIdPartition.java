@@ -22,6 +22,9 @@ final class RequestIdPartition {
     /** A finite retention frees 512 bytes for each write, so that a full cluster soon accepts writes again. */
     private static final int FINGERPRINTS_PER_EVICTION = 32;
 
+    /** Removing this many takes about as long as freeing 8 KiB of memories. */
+    private static final int STORED_FINGERPRINTS_PER_STEP = 128;
+
     private final ResultLayout layout;
     private final IndexedLog results;
     private final EvictedUuids evictedUuids;
@@ -44,7 +47,7 @@ final class RequestIdPartition {
         this.layout = layout;
         results = new IndexedLog(allocator, hashSeed, Command.REQUEST_KEY_BYTES, ResultLayout.ENTRY_BYTES);
         evictedUuids = new EvictedUuids(allocator, hashSeed, layout);
-        fingerprints = new Fingerprints(allocator, hashSeed);
+        fingerprints = new Fingerprints(allocator, hashSeed, layout instanceof SlottedResultLayout);
     }
 
     /** Returns {@link RequestIdTable#LOGS_PER_PARTITION} logs, in an order that is part of the snapshot format. */
@@ -53,7 +56,7 @@ final class RequestIdPartition {
     }
 
     synchronized void unpinLogs() {
-        getLogs().forEach(log -> log.getEntries().unpinRanges());
+        listAllLogs().forEach(log -> log.getEntries().unpinRanges());
         updateGarbage();
     }
 
@@ -64,14 +67,30 @@ final class RequestIdPartition {
     void freeDiscardedPages(int byteCount) {
         if (hasGarbage) {
             synchronized (this) {
-                getLogs().forEach(log -> log.getEntries().freeDiscardedPages(byteCount));
+                if (getArchive().hasStoredPendingEntry()) {
+                    changeIds(() -> getArchive().removeStoredPendingEntries(STORED_FINGERPRINTS_PER_STEP));
+                }
+                listAllLogs().forEach(log -> log.getEntries().freeDiscardedPages(byteCount));
                 updateGarbage();
             }
         }
     }
 
     private void updateGarbage() {
-        hasGarbage = getLogs().stream().anyMatch(log -> log.getEntries().hasGarbage());
+        hasGarbage = getArchive().hasStoredPendingEntry()
+                || listAllLogs().stream().anyMatch(log -> log.getEntries().hasGarbage());
+    }
+
+    private List<IndexedLog> listAllLogs() {
+        return List.of(
+                results,
+                evictedUuids.getDeferredIds(),
+                fingerprints.getLog(),
+                getArchive().getPending());
+    }
+
+    FingerprintArchive getArchive() {
+        return fingerprints.getArchive();
     }
 
     IndexedLog getResults() {
@@ -142,24 +161,32 @@ final class RequestIdPartition {
 
     /** The id of a stripped command was known to its leader, even if a finite retention has freed it since. */
     boolean mayBeEvicted(Command command) {
-        return command.isStripped() || containsEvictedId(command);
+        return command.isStripped() || containsEvictedId(command) || isOnDisk(command);
+    }
+
+    private boolean isOnDisk(Command command) {
+        return !EvictedIntervals.canRepresent(command.requestTimeMs())
+                && fingerprints.isOnDisk(layout.getKeyPrefix(command));
     }
 
     private boolean containsEvictedId(Command command) {
         long fingerprint = layout.getKeyPrefix(command);
         return EvictedIntervals.canRepresent(command.requestTimeMs())
                 ? evictedUuids.containsId(fingerprint, command.requestTimeMs())
-                : fingerprints.containsFingerprint(fingerprint);
+                : fingerprints.isInMemory(fingerprint);
     }
 
     /** Returns whether the request id has a result or may be evicted. Any thread may call this. */
     boolean containsId(Command command) {
         lock.lockRead();
         try {
-            return !isClosed && (findEntry(command) != NULL || containsEvictedId(command));
+            if (!isClosed && (findEntry(command) != NULL || containsEvictedId(command))) {
+                return true;
+            }
         } finally {
             lock.unlockRead();
         }
+        return isOnDisk(command);
     }
 
     void addResult(Command command, long timestampMs, int status, long epoch, long index, int count) {
@@ -204,6 +231,14 @@ final class RequestIdPartition {
             return addedCount;
         } finally {
             lock.unlockWrite();
+        }
+    }
+
+    /** Only sweeps change the archive's days, so that a write with a UUIDv7 reads nothing of it. */
+    void sweepArchive(int maxResultCount, EvictionPolicy policy) {
+        if (fingerprints.isArchiveOutdated(policy)) {
+            changeIds(() ->
+                    fingerprintCount -= fingerprints.updateArchive(maxResultCount * FINGERPRINTS_PER_EVICTION, policy));
         }
     }
 
@@ -261,6 +296,7 @@ final class RequestIdPartition {
         lock.lockWrite();
         isClosed = true;
         lock.unlockWrite();
+        getArchive().close();
     }
 
     private void updateOldestTimestamp() {
@@ -268,7 +304,7 @@ final class RequestIdPartition {
                 results.getEntryCount() == 0 ? Long.MAX_VALUE : ResultLayout.getTimestampMs(results.getFirstEntry());
     }
 
-    /** Returns a digest of everything but the results. It is 0 before the first eviction. */
+    /** Returns a digest of everything but the results and the archive. It is 0 before the first eviction. */
     long getEvictedDigest() {
         return evictedUuids.getDeferredIds().getDigest()
                 + evictedUuids.getIntervals().getDigest()

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +22,8 @@ public final class RequestIdTable implements SummarySection {
     /** The partition number of the version 2 ids. */
     public static final int VERSION_2_PARTITION = -1;
 
-    /** The most that one write adds to {@link #getFingerprintBytes()}: its own id, and the version 2 ids that it evicts. */
-    public static final int MAX_FINGERPRINT_BYTES_PER_WRITE =
-            (1 + RequestIdTable.EVICTIONS_PER_WRITE) * Fingerprints.BYTES;
+    /** The most that one write adds to {@link #getFingerprintCount}: its own id, and the version 2 ids that it evicts. */
+    public static final int MAX_FINGERPRINTS_PER_WRITE = 1 + RequestIdTable.EVICTIONS_PER_WRITE;
 
     static final int LOGS_PER_PARTITION = 3;
 
@@ -62,20 +62,33 @@ public final class RequestIdTable implements SummarySection {
         }
     }
 
-    /** Returns what the request id counts towards max-memory. It counts from the write on, so no eviction exceeds the limit. */
-    public static int getFingerprintBytes(Command command) {
-        return command.version() == Command.VERSION_2 || EvictedIntervals.canRepresent(command.requestTimeMs())
-                ? 0
-                : Fingerprints.BYTES;
+    /** Returns whether the id counts as a fingerprint. It does from the write on, so no eviction exceeds a limit. */
+    public static boolean leavesFingerprint(Command command) {
+        return leavesFingerprint(command.version(), command.requestTimeMs());
     }
 
-    public long getFingerprintBytes() {
-        return getFingerprintCount() * Fingerprints.BYTES;
+    public static boolean leavesFingerprint(int commandVersion, long requestTimeMs) {
+        return commandVersion != Command.VERSION_2 && !EvictedIntervals.canRepresent(requestTimeMs);
     }
 
-    /** Returns the partition's share of {@link #getFingerprintBytes()}, from an arbitrary origin. */
-    public long getPartitionFingerprintBytes(int partition) {
-        return partitions[1 + partition].getFingerprintCount() * Fingerprints.BYTES;
+    /** Returns what one fingerprint counts towards max-memory. */
+    public static int getBytesPerFingerprint(Settings settings) {
+        return settings.archivesFingerprints() ? 0 : Fingerprints.BYTES;
+    }
+
+    /** Returns the partition's share of {@link #getFingerprintCount}, from an arbitrary origin. */
+    public long getPartitionFingerprintCount(int partition) {
+        return partitions[1 + partition].getFingerprintCount();
+    }
+
+    public FingerprintArchive getArchive(int partition) {
+        return partitions[1 + partition].getArchive();
+    }
+
+    public List<FingerprintArchive> getArchives() {
+        return IntStream.range(0, EngineState.PARTITION_COUNT)
+                .mapToObj(this::getArchive)
+                .toList();
     }
 
     public long getFingerprintCount() {
@@ -140,7 +153,7 @@ public final class RequestIdTable implements SummarySection {
         RequestIdPartition partition =
                 command.version() == Command.VERSION_2 ? version2Ids.getPartition() : getSlotPartition(command);
         partition.addResult(command, timestampMs, status, epoch, index, count);
-        partition.addFingerprintCount(getFingerprintBytes(command) / Fingerprints.BYTES);
+        partition.addFingerprintCount(leavesFingerprint(command) ? 1 : 0);
     }
 
     /** Corrects the result of a current command, unless it is evicted. Its position in the order of eviction stays. */
@@ -159,7 +172,8 @@ public final class RequestIdTable implements SummarySection {
      */
     public boolean evictExpiredIds(Command command, EvictionPolicy policy) {
         if (command.version() <= Command.VERSION_3
-                || getFingerprintBytes(command) == 0
+                || !leavesFingerprint(command)
+                || policy.settings().archivesFingerprints()
                 || policy.settings().fingerprintRetentionMs() == Settings.UNLIMITED_RETENTION) {
             return false;
         }
@@ -186,6 +200,7 @@ public final class RequestIdTable implements SummarySection {
     /** Evicts up to {@code maxCount} results without a write to {@code partition}. */
     public void sweepPartition(int partition, int maxCount, EvictionPolicy policy) {
         partitions[1 + partition].evictIds(maxCount, policy.getPartitionCapacity(), policy);
+        partitions[1 + partition].sweepArchive(maxCount, policy);
     }
 
     /** Returns whether {@link #displaceVersion2Results} can have an effect under {@code settings}. */

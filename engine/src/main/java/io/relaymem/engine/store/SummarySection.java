@@ -9,7 +9,8 @@ public interface SummarySection {
         REQUEST_IDS,
         CLOCK,
         QUOTAS,
-        SLOTS
+        SLOTS,
+        FINGERPRINTS
     }
 
     /** A section without bytes is omitted, as the snapshots of cluster version 1 require of later sections. */

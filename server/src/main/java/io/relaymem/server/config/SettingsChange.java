@@ -11,16 +11,24 @@ import org.jspecify.annotations.Nullable;
 public record SettingsChange(
         @Nullable Long maxMemoryBytes,
         @Nullable Long fingerprintRetentionMs,
-        @Nullable String vectorType) {
+        @Nullable String vectorType,
+        @Nullable Long maxFingerprints) {
     /** The value of {@code fingerprint_retention_ms}, in requests and in status, that keeps fingerprints for ever. */
     public static final long UNLIMITED_RETENTION = 0;
 
     private static final long MIN_RETENTION_MS = Duration.ofMinutes(10).toMillis();
     private static final long MAX_RETENTION_MS = Duration.ofDays(36_500).toMillis();
 
+    /** The index of this many takes 200 MB of a node's heap. */
+    private static final long MAX_FINGERPRINT_COUNT = 10_000_000_000L;
+
     public SettingsChange {
-        if (maxMemoryBytes == null && fingerprintRetentionMs == null && vectorType == null) {
-            throw new ConfigException("max_memory_bytes, fingerprint_retention_ms or vector_type is required");
+        if (maxMemoryBytes == null && fingerprintRetentionMs == null && vectorType == null && maxFingerprints == null) {
+            throw new ConfigException(
+                    "max_memory_bytes, max_fingerprints, fingerprint_retention_ms or vector_type is required");
+        }
+        if (maxFingerprints != null) {
+            ConfigChecks.requireRange("max_fingerprints", maxFingerprints, 0, MAX_FINGERPRINT_COUNT);
         }
         NodeSettings.parseVectorType(vectorType);
         if (maxMemoryBytes != null) {
@@ -33,7 +41,7 @@ public record SettingsChange(
     }
 
     public SettingsChange(@Nullable Long maxMemoryBytes, @Nullable Long fingerprintRetentionMs) {
-        this(maxMemoryBytes, fingerprintRetentionMs, null);
+        this(maxMemoryBytes, fingerprintRetentionMs, null, null);
     }
 
     /** Returns the values in force. */
@@ -42,7 +50,8 @@ public record SettingsChange(
         return new SettingsChange(
                 settings.maxMemoryBytes(),
                 retentionMs == Settings.UNLIMITED_RETENTION ? UNLIMITED_RETENTION : retentionMs,
-                settings.getWriteVectorType().toString());
+                settings.getWriteVectorType().toString(),
+                settings.maxFingerprintCount());
     }
 
     /** Returns the payload of an entry that has an effect only if {@code current} is still in force. */
@@ -51,13 +60,15 @@ public record SettingsChange(
         return current.encodeChange(
                 maxMemoryBytes,
                 isUnlimited ? Long.valueOf(Settings.UNLIMITED_RETENTION) : fingerprintRetentionMs,
-                vectorType == null ? null : NodeSettings.parseVectorType(vectorType));
+                vectorType == null ? null : NodeSettings.parseVectorType(vectorType),
+                maxFingerprints);
     }
 
     public boolean matchesSettings(Settings settings) {
         SettingsChange inForce = of(settings);
         return (maxMemoryBytes == null || maxMemoryBytes.equals(inForce.maxMemoryBytes))
                 && (fingerprintRetentionMs == null || fingerprintRetentionMs.equals(inForce.fingerprintRetentionMs))
-                && (vectorType == null || vectorType.equals(inForce.vectorType));
+                && (vectorType == null || vectorType.equals(inForce.vectorType))
+                && (maxFingerprints == null || maxFingerprints.equals(inForce.maxFingerprints));
     }
 }

@@ -4,8 +4,11 @@ import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.engine.EngineRestore;
 import io.relaymem.engine.EngineSnapshot;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.archive.StoredPart;
 import io.relaymem.engine.store.EngineState;
+import io.relaymem.storage.file.DiskFile;
 import io.relaymem.storage.snapshot.SnapshotContent;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Supplier;
@@ -48,6 +51,18 @@ record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hoo
         return Math.clamp(snapshot.byteCount() / MIN_BYTES_PER_LOAD_THREAD, 1, MAX_LOAD_THREADS);
     }
 
+    private record FileAdapter(DiskFile file) implements StoredPart {
+        @Override
+        public void read(ByteBuffer target, long offset) throws IOException {
+            file.read(target, offset);
+        }
+
+        @Override
+        public void close() throws IOException {
+            file.close();
+        }
+    }
+
     private record CaptureAdapter(EngineSnapshot snapshot) implements Capture {
         @Override
         public List<Part> getParts() {
@@ -59,6 +74,11 @@ record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hoo
         @Override
         public int read(ByteBuffer target) {
             return snapshot.read(target);
+        }
+
+        @Override
+        public void setPartFiles(PartFiles files) {
+            snapshot.setPartSource(id -> new FileAdapter(files.openPart(id)));
         }
 
         @Override
@@ -86,6 +106,11 @@ record EngineSnapshotContent(Supplier<MemoryEngine> engine, StateMachineHook hoo
         @Override
         public void verifyState() {
             restore.verifyState();
+        }
+
+        @Override
+        public void setPartFiles(PartFiles files) {
+            restore.setPartSource(id -> new FileAdapter(files.openPart(id)));
         }
 
         @Override

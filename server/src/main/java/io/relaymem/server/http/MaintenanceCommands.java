@@ -28,6 +28,8 @@ final class MaintenanceCommands {
     private static final Map<String, CommandParameters.Type> SETTINGS_PARAMETERS = Map.of(
             "max_memory_bytes",
             CommandParameters.Type.INTEGER,
+            "max_fingerprints",
+            CommandParameters.Type.INTEGER,
             "vector_type",
             CommandParameters.Type.STRING,
             "fingerprint_retention_ms",
@@ -64,6 +66,10 @@ final class MaintenanceCommands {
         if (change.vectorType() != null) {
             RequestErrors.requireClusterVersion(
                     replica.getEngine().getSettings().clusterVersion(), 2, "vector_type");
+        }
+        if (change.maxFingerprints() != null) {
+            RequestErrors.requireClusterVersion(
+                    replica.getEngine().getSettings().clusterVersion(), 2, "max_fingerprints");
         }
         LOGGER.info("An operator sent {}", change);
         runCommand(exchange, callback -> replica.changeSettings(change, callback));
@@ -115,7 +121,8 @@ final class MaintenanceCommands {
             return new SettingsChange(
                     parameters.findLong("max_memory_bytes"),
                     parameters.findLong("fingerprint_retention_ms"),
-                    parameters.isPresent("vector_type") ? parameters.requireString("vector_type") : null);
+                    parameters.isPresent("vector_type") ? parameters.requireString("vector_type") : null,
+                    parameters.findLong("max_fingerprints"));
         } catch (ConfigException e) {
             throw RequestErrors.createInvalid(String.valueOf(e.getMessage()));
         }

@@ -150,6 +150,10 @@ public final class NodeMetrics {
                 createGauge("request_ids", "Entries in the request id table", engine.requestIdCount()),
                 createGauge("request_id_bytes", "Size of the request id table", engine.requestIdBytes()),
                 createGauge(
+                        "request_id_fingerprints", "Known request ids other than UUIDv7", engine.fingerprintCount()),
+                createGauge(
+                        "request_id_max_fingerprints", "The max-fingerprints setting", engine.maxFingerprintCount()),
+                createGauge(
                         "request_id_fingerprint_bytes",
                         "Bytes of request ids other than UUIDv7 that count against max-memory",
                         engine.fingerprintBytes()));

@@ -89,6 +89,7 @@ public final class StatusJson {
                 .put(
                         "fingerprint_retention_ms",
                         SettingsChange.of(report.settings()).fingerprintRetentionMs())
+                .put("max_fingerprints", report.settings().maxFingerprintCount())
                 .put("vector_type", report.settings().getWriteVectorType().toString())
                 .put("file_max_memory_bytes", report.fileMaxMemoryBytes());
         NodeWarnings.listWarnings(report).forEach(status.putArray("warnings")::add);

@@ -1,5 +1,6 @@
 package io.relaymem.server.resp;
 
+import io.relaymem.api.RequestIds;
 import static io.relaymem.api.RecallRequest.LINEARIZABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -84,7 +85,7 @@ final class MixRequests {
                         Operation.NO_TTL,
                         Operation.ANY_VERSION)
                 : new Operation.Forget(createName("mem", id), Operation.ANY_VERSION);
-        return new WriteRequest(createName("user-", namespace), createName("r", random.nextLong()), List.of(operation));
+        return new WriteRequest(createName("user-", namespace), RequestIds.generateId(0, random).getBytes(UTF_8), List.of(operation));
     }
 
     private float[] nextVector() {

@@ -12,6 +12,7 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.store.DamagedStateException;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.peer.TrafficClass;
 import io.relaymem.server.probe.NodeReports;
@@ -386,6 +387,9 @@ public final class SimulatedNode {
             onDiverged(error);
         } catch (StorageException error) {
             onStorageFailure(error);
+        } catch (DamagedStateException error) {
+            // The engine reads its fingerprints from the disk.
+            onStorageFailure(new StorageException(error.toString(), error));
         }
     }
 

@@ -31,7 +31,11 @@ class LateRetryTest extends Scenario {
 
     @BeforeEach
     void startWithShortRetention() {
-        useSettings(FREQUENT_SNAPSHOTS.withEngine(EngineOptions.of(ClusterSettings.DIMENSION, MAX_MEMORY_BYTES)
+        startCluster(2);
+    }
+
+    private void startCluster(int clusterVersion) {
+        useSettings(FREQUENT_SNAPSHOTS.withInitialVersion(clusterVersion).withEngine(EngineOptions.of(ClusterSettings.DIMENSION, MAX_MEMORY_BYTES)
                 .withRequestIdRetentionMs(1_000)
                 .withMaxRequestIdCount(1_000)));
         script.enterShadowPhase(A, A);
@@ -39,6 +43,10 @@ class LateRetryTest extends Scenario {
 
     @Test
     void retryOfEitherFormIsRefusedAfterAHandoffASnapshotAndARestart() {
+        assertRetriesAreRefused();
+    }
+
+    private void assertRetriesAreRefused() {
         String uuid = createUuid7(0);
         assertThat(applyWrite("r1", REMEMBER)).isEqualTo(OK);
         assertThat(applyWrite(uuid, REMEMBER)).isEqualTo(OK);
@@ -78,7 +86,30 @@ class LateRetryTest extends Scenario {
     }
 
     @Test
+    void retryIsRefusedAtClusterVersion1() {
+        startCluster(1);
+        assertRetriesAreRefused();
+    }
+
+    @Test
+    void nodeThatDownloadsItsFingerprintsRefusesARetry() {
+        script.completeMigrationStep(A, MigrationStep.HANDOFF);
+        getNode(E).crashProcess(CrashKind.PROCESS);
+        for (int number = 0; number < 2 * MAX_MEMORY_BYTES / Long.BYTES; number++) {
+            assertThat(applyWrite("r" + number, REMEMBER)).isEqualTo(OK);
+        }
+        evictResults();
+        evictResults();
+        getNode(E).restartProcess(CrashKind.PROCESS);
+        script.replicateLogs();
+
+        assertThat(applyWrite("r0", REMEMBER)).isEqualTo(REQUEST_ID_EXPIRED);
+        script.replicateLogs();
+    }
+
+    @Test
     void fingerprintsFillTheMemoryButLeaveRoomForAForgetWithAUuid7() {
+        startCluster(1);
         for (int number = 0; number < MAX_MEMORY_BYTES / Long.BYTES; number++) {
             assertThat(applyWrite("r" + number, FORGET)).isEqualTo(OK);
         }

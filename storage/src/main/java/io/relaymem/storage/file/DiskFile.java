@@ -4,7 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** An open file, used by one thread at a time. */
+/** An open file, used by one thread at a time, except that reads may be concurrent. */
 public interface DiskFile extends Closeable {
     /** Fills the remainder of {@code target} from {@code offset}. Fails if the file ends first. */
     void read(ByteBuffer target, long offset) throws IOException;

@@ -75,6 +75,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         while (!complete) {
             complete = load.loadNextBlock();
         }
+        load.getRestore().setPartFiles(manifest.getPartFiles(directory));
         load.getRestore().finish();
         latest = manifest;
         retainableParts = manifest.getParts();
@@ -104,11 +105,14 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
             discardDownload();
             continueCreation(new SnapshotCreation(capture, retainableParts, getWriter()), metadata, snapshot -> {
                 if (snapshot.isPresent()) {
+                    capture.setPartFiles(snapshot.get().getPartFiles(directory));
                     capture.commit();
+                    deleteUnreferencedParts();
                 } else {
                     capture.abort();
                 }
-                context.submitCallback(() -> callback.accept(snapshot.orElse(null)));
+                context.submitCallback(() -> callback.accept(
+                        snapshot.map(SnapshotManifest::getDescriptor).orElse(null)));
             });
         });
     }
@@ -175,7 +179,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
             SnapshotManifest manifest = Objects.requireNonNull(latest, "there is no snapshot to load");
             retainableParts = manifest.getParts();
             deleteUnreferencedParts();
-            stagedLoad.finishLoad();
+            stagedLoad.finishLoad(manifest.getPartFiles(directory));
             context.submitCallback(callback);
         });
     }
@@ -199,13 +203,13 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
     }
 
     private void continueCreation(
-            SnapshotCreation creation, SnapshotMetadata metadata, Consumer<Optional<SnapshotDescriptor>> completion)
+            SnapshotCreation creation, SnapshotMetadata metadata, Consumer<Optional<SnapshotManifest>> completion)
             throws IOException {
         if (creation.isComplete()) {
             SnapshotManifest manifest = tryStageManifest(() -> new SnapshotManifest(metadata, creation.getParts()));
             if (manifest != null) {
                 commitManifest(manifest, /* isLocal= */ true);
-                completion.accept(Optional.of(manifest.getDescriptor()));
+                completion.accept(Optional.of(manifest));
                 return;
             }
         } else if (tryWrite(creation::writeNextBlock)) {
@@ -234,6 +238,7 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
 
     private void commitVerifiedDownload(SnapshotManifest manifest, Consumer<Boolean> callback) throws IOException {
         commitManifest(manifest, /* isLocal= */ false);
+        deleteUnreferencedParts();
         context.submitCallback(() -> callback.accept(true));
     }
 
@@ -270,7 +275,6 @@ public final class FileSnapshotStore implements SnapshotStore, Closeable {
         if (isLocal) {
             retainableParts = manifest.getParts();
         }
-        deleteUnreferencedParts();
     }
 
     /** Abandons any unfinished snapshot or download, and starts to delete the part files that are no longer needed. */

@@ -1,6 +1,8 @@
 package io.relaymem.storage.snapshot;
 
 import io.relaymem.consensus.port.SnapshotDescriptor;
+import io.relaymem.storage.file.DiskFile;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +26,20 @@ public interface SnapshotContent {
     /** A part. If {@code retained}, it equals the part {@code id} of the last committed or restored snapshot. */
     record Part(long id, boolean retained) {}
 
+    /** Opens the parts of a stored snapshot for reads at any offset, by any threads. */
+    interface PartFiles {
+        DiskFile openPart(long id) throws IOException;
+    }
+
     /** A captured state. It ends with one call of {@link #commit} or {@link #abort}. */
     interface Capture {
         List<Part> getParts();
 
         /** Copies the next bytes of the parts that are not retained. Returns -1 once at the end of each. */
         int read(ByteBuffer target);
+
+        /** Precedes {@link #commit}. The files stay readable until a later commit has returned, or a restore has begun. */
+        default void setPartFiles(PartFiles files) {}
 
         void commit();
 
@@ -44,6 +54,9 @@ public interface SnapshotContent {
 
         /** Follows the last part, and throws what {@link #finish} would, without replacing the current state. */
         void verifyState();
+
+        /** Like {@link Capture#setPartFiles}, before {@link #finish}. */
+        default void setPartFiles(PartFiles files) {}
 
         void finish();
 

@@ -44,6 +44,14 @@ public final class SnapshotManifest {
         return parts;
     }
 
+    SnapshotContent.PartFiles getPartFiles(DataDirectory directory) {
+        return id -> directory.openRequiredFile(PartFile.getFileName(parts.stream()
+                .filter(part -> part.summary().id() == id)
+                .findFirst()
+                .orElseThrow()
+                .fileNumber()));
+    }
+
     /** Returns {@code maxBytes} bytes of the transfer stream, fewer at its end, or null if {@code offset} is outside. */
     byte @Nullable [] readChunk(ReadAheadReader reader, long offset, int maxBytes) throws IOException {
         if (offset < 0 || offset >= descriptor.byteCount()) {

@@ -46,8 +46,9 @@ final class StagedLoad {
     }
 
     /** Passes the verified state to the state machine. Its download must be committed. */
-    void finishLoad() {
-        Objects.requireNonNull(restore, "there is no snapshot to load").finish();
+    void finishLoad(SnapshotContent.PartFiles files) {
+        Objects.requireNonNull(restore, "there is no snapshot to load").setPartFiles(files);
+        restore.finish();
         restore = null;
     }
 
