@@ -7,7 +7,6 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
 import io.relaymem.engine.keyword.Bm25Ranking;
 import io.relaymem.engine.move.SlotTable;
-import io.relaymem.engine.offheap.NativeChecksum;
 import io.relaymem.engine.query.CountScan;
 import io.relaymem.engine.query.GetScan;
 import io.relaymem.engine.query.KeywordScan;
@@ -54,7 +53,6 @@ final class RecallExecutor {
     private final Bm25Ranking keywordRanking = new Bm25Ranking();
 
     private final MemoryView view = new MemoryView();
-    private final NativeChecksum checksum = NativeChecksum.getForCurrentThread();
 
     /** Whether the last scan ended without a result because it {@link Scan#needsRestart}. */
     private boolean isRestarting;
@@ -261,9 +259,9 @@ final class RecallExecutor {
         try {
             for (int rank = 0; rank < records.size(); rank++) {
                 if (omitsVectors) {
-                    MemoryRecord.verifyReplyChecksum(records.getLong(rank), checksum);
+                    MemoryRecord.verifyReplyChecksum(records.getLong(rank));
                 } else {
-                    MemoryRecord.verifyChecksum(records.getLong(rank), checksum);
+                    MemoryRecord.verifyChecksum(records.getLong(rank));
                 }
             }
         } catch (DamagedStateException error) {

@@ -3,7 +3,6 @@ package io.relaymem.engine.copy;
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.engine.copy.PendingChanges.Changes;
-import io.relaymem.engine.offheap.NativeChecksum;
 import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.Expiry;
@@ -139,6 +138,6 @@ public final class PartitionExport {
                     FrameType.RECORD, MemoryRecord.getImageAddress(record), MemoryRecord.getImageLength(record));
             hasExpiringMemory |= MemoryRecord.hasExpiry(record);
         }
-        MemoryRecord.verifyChecksum(record, NativeChecksum.getForCurrentThread());
+        MemoryRecord.verifyChecksum(record);
     }
 }

@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>The six high bits of the flags extend the version to 54 bits. Only a rewritten memory has a {@link VersionHistory}.
- * The checksum is the CRC-32C of the image when the record entered its namespace. The reply checksum omits the vector and
- * the history, so that most recalls need not load them. No file holds either. A record without a vector has its
+ * The checksums are set when the record enters its namespace. The reply checksum omits the vector and the history, so that
+ * most recalls need not load them, and the other covers those. No file holds either. A record without a vector has its
  * checksum in place of the vector slot.
  */
 public final class MemoryRecord {
@@ -255,17 +255,17 @@ public final class MemoryRecord {
     }
 
     /** Throws {@link DamagedStateException} if the image does not match the checksum. */
-    public static void verifyChecksum(long record, NativeChecksum checksum) {
-        long image = getImageAddress(record);
+    public static void verifyChecksum(long record) {
+        verifyReplyChecksum(record);
         long imageEnd = getImageEnd(record);
-        if (checksum.computeChecksum(image, (int) (imageEnd - image)) != getInt(getChecksumAddress(record, imageEnd))) {
+        if (computeEndChecksum(record, imageEnd) != getInt(getChecksumAddress(record, imageEnd))) {
             throw createDamageError(record);
         }
     }
 
     /** Like {@link #verifyChecksum}, for all fields but the vector and the history. */
-    public static void verifyReplyChecksum(long record, NativeChecksum checksum) {
-        if (computeReplyChecksum(record, checksum) != getInt(record + REPLY_CHECKSUM)) {
+    public static void verifyReplyChecksum(long record) {
+        if (computeReplyChecksum(record) != getInt(record + REPLY_CHECKSUM)) {
             throw createDamageError(record);
         }
     }
@@ -274,17 +274,15 @@ public final class MemoryRecord {
     public static long verifyImage(long record) {
         long imageHash = hashImage(record);
         // Second, so that it also detects a bit that flips before the hash has read it.
-        verifyChecksum(record, NativeChecksum.getForCurrentThread());
+        verifyChecksum(record);
         return imageHash;
     }
 
     /** Sets the checksums of a new record, and returns the hash of its image. */
     static long initializeChecksums(long record) {
-        NativeChecksum checksum = NativeChecksum.getForCurrentThread();
-        putInt(record + REPLY_CHECKSUM, computeReplyChecksum(record, checksum));
-        long vector = getVectorAddress(record);
+        putInt(record + REPLY_CHECKSUM, computeReplyChecksum(record));
         long imageEnd = getImageEnd(record);
-        putInt(getChecksumAddress(record, imageEnd), checksum.extendChecksum(vector, (int) (imageEnd - vector)));
+        putInt(getChecksumAddress(record, imageEnd), computeEndChecksum(record, imageEnd));
         return hashImage(record);
     }
 
@@ -420,9 +418,15 @@ public final class MemoryRecord {
         return hasVector(record) ? imageEnd : record + VECTOR_SLOT;
     }
 
-    private static int computeReplyChecksum(long record, NativeChecksum checksum) {
+    /** The shortest image is as long as the shortest range of a checksum. */
+    private static int computeEndChecksum(long record, long imageEnd) {
+        long start = Math.min(getVectorAddress(record), imageEnd - NativeChecksum.MIN_BYTES);
+        return NativeChecksum.computeChecksum(start, (int) (imageEnd - start));
+    }
+
+    private static int computeReplyChecksum(long record) {
         long image = getImageAddress(record);
-        return checksum.computeChecksum(image, (int) (getVectorAddress(record) - image))
+        return NativeChecksum.computeChecksum(image, (int) (getVectorAddress(record) - image))
                 ^ Long.hashCode(getExpiresAtMs(record) ^ getRefreshDistance(record));
     }
 

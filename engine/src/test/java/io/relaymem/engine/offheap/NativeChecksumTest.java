@@ -42,7 +42,7 @@ final class NativeChecksumTest {
         CRC32C expected = new CRC32C();
         expected.update(bytes);
 
-        assertThat(NativeChecksum.getForCurrentThread().computeChecksum(address, bytes.length))
+        assertThat(NativeChecksum.computeChecksum(address, bytes.length))
                 .isEqualTo((int) expected.getValue());
     }
 }
