@@ -76,6 +76,7 @@ public sealed class MemoryChange permits PreparedCommand {
 
     void queueNamespaceSlot(Prefetcher prefetcher) {
         HashIndex.prefetchSlots(memories.getNamespaces().getTableByHash(nameHash), nameHash, prefetcher);
+        memories.getNamespaces().getShardByHash(nameHash).prefetchState();
         if (insertedBodyLength > 0) {
             MemoryRecord.prefetchCreation(memories.getRecordAllocator(), insertedBodyLength, prefetcher);
         } else {
@@ -92,6 +93,7 @@ public sealed class MemoryChange permits PreparedCommand {
 
     void queueDirectories(Prefetcher prefetcher) {
         HashIndex.prefetchDirectory(Namespace.getIdTable(namespace), idHash, prefetcher);
+        memories.getSlotTotals().prefetchSlot(namespace);
         if (insertedBodyLength > 0) {
             VersionIndex.prefetchLastPage(namespace, prefetcher);
         }

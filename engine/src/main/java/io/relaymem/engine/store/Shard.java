@@ -10,9 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The lock and the pins of the namespaces whose names hash to one part of the {@link NamespaceTable}. */
-public final class Shard {
-    private final ShardLock lock = new ShardLock();
-
+public final class Shard extends ShardLock {
     /** Pins by namespace; null if there is none. Readers change it under the read lock and this object's monitor. */
     private @Nullable Long2ObjectMap<List<Pin>> pins;
 
@@ -27,26 +25,6 @@ public final class Shard {
     /** Requires the write lock. */
     void setIncomplete(long namespace, boolean isIncomplete) {
         incompleteNamespace = isIncomplete ? namespace : NULL;
-    }
-
-    boolean hasBlockedReader() {
-        return lock.hasBlockedReader();
-    }
-
-    public void lockRead() {
-        lock.lockRead();
-    }
-
-    public void unlockRead() {
-        lock.unlockRead();
-    }
-
-    void lockWrite() {
-        lock.lockWrite();
-    }
-
-    void unlockWrite() {
-        lock.unlockWrite();
     }
 
     /** Requires the write lock. */
@@ -85,7 +63,7 @@ public final class Shard {
             if (isUnused) {
                 return;
             }
-            ShardLock.backOff(attempt);
+            backOff(attempt);
         }
     }
 }

@@ -1,5 +1,8 @@
 package io.relaymem.engine.store;
 
+import java.lang.invoke.ConstantBootstraps;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
@@ -8,17 +11,19 @@ import java.util.concurrent.locks.LockSupport;
  * new readers, so a scan that releases and reacquires the lock cannot starve it, as it could with {@code StampedLock}.
  * Waiters spin first, because waking a parked thread costs more than a critical section.
  */
-final class ShardLock {
+sealed class ShardLock permits Shard {
     private static final int WRITER = Integer.MIN_VALUE;
     private static final int MAX_SPIN_COUNT = 2_000;
     private static final long PARK_NANOS = 20_000;
+    private static final VarHandle STATE = ConstantBootstraps.fieldVarHandle(
+            MethodHandles.lookup(), "state", VarHandle.class, ShardLock.class, int.class);
 
-    /** The number of readers, plus {@link #WRITER} while the writer holds or awaits the lock. */
-    private final AtomicInteger state = new AtomicInteger();
+    /** The number of readers, plus {@link #WRITER} while the writer holds or awaits the lock. An object would be another cache miss. */
+    private volatile int state;
 
     private final AtomicInteger blockedReaderCount = new AtomicInteger();
 
-    void lockRead() {
+    public void lockRead() {
         if (tryLockRead()) {
             return;
         }
@@ -29,29 +34,34 @@ final class ShardLock {
         blockedReaderCount.decrementAndGet();
     }
 
+    /** Loads the lock's cache line. */
+    void prefetchState() {
+        var _ = (int) STATE.getOpaque(this);
+    }
+
     boolean hasBlockedReader() {
         return blockedReaderCount.get() > 0;
     }
 
     /** Fails if the writer holds or awaits the lock, or if another reader changes it at the same time. */
     private boolean tryLockRead() {
-        int current = state.get();
-        return current >= 0 && state.compareAndSet(current, current + 1);
+        int current = state;
+        return current >= 0 && STATE.compareAndSet(this, current, current + 1);
     }
 
-    void unlockRead() {
-        state.decrementAndGet();
+    public void unlockRead() {
+        var _ = (int) STATE.getAndAdd(this, -1);
     }
 
     void lockWrite() {
-        state.addAndGet(WRITER);
-        for (long attempt = 0; state.get() != WRITER; attempt++) {
+        var _ = (int) STATE.getAndAdd(this, WRITER);
+        for (long attempt = 0; state != WRITER; attempt++) {
             backOff(attempt);
         }
     }
 
     void unlockWrite() {
-        state.setRelease(0);
+        STATE.setRelease(this, 0);
     }
 
     static void backOff(long attempt) {

@@ -1,6 +1,8 @@
 package io.relaymem.engine.store;
 
 import io.relaymem.api.HashSlots;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.BitSet;
 
 /** The size and the digest of each hash slot of one partition. Only the partition's writer changes them. */
@@ -8,6 +10,7 @@ public final class SlotTotals {
     private static final int BYTES = 0;
     private static final int DIGEST = 1;
     private static final int FIELD_COUNT = 2;
+    private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
 
     private final int partition;
     private final long[] totals = new long[FIELD_COUNT * HashSlots.SLOT_COUNT / EngineState.PARTITION_COUNT];
@@ -24,6 +27,10 @@ public final class SlotTotals {
     /** Returns the digest of the memories without an expiry time. Two clusters never agree on when the others end. */
     public long sumDigests(BitSet slots) {
         return sumField(slots, DIGEST);
+    }
+
+    void prefetchSlot(long namespace) {
+        var _ = (long) ELEMENTS.getOpaque(totals, getOffset(Namespace.getSlot(namespace)));
     }
 
     void addRecord(long namespace, long record, Totals change) {

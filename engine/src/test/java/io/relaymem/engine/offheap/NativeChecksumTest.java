@@ -42,7 +42,6 @@ final class NativeChecksumTest {
         CRC32C expected = new CRC32C();
         expected.update(bytes);
 
-        assertThat(NativeChecksum.computeChecksum(address, bytes.length))
-                .isEqualTo((int) expected.getValue());
+        assertThat(NativeChecksum.computeChecksum(address, bytes.length)).isEqualTo((int) expected.getValue());
     }
 }

@@ -1,11 +1,11 @@
 package io.relaymem.server.resp;
 
-import io.relaymem.api.RequestIds;
 import static io.relaymem.api.RecallRequest.LINEARIZABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteRequest;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -85,7 +85,8 @@ final class MixRequests {
                         Operation.NO_TTL,
                         Operation.ANY_VERSION)
                 : new Operation.Forget(createName("mem", id), Operation.ANY_VERSION);
-        return new WriteRequest(createName("user-", namespace), RequestIds.generateId(0, random).getBytes(UTF_8), List.of(operation));
+        return new WriteRequest(
+                createName("user-", namespace), RequestIds.generateId(0, random).getBytes(UTF_8), List.of(operation));
     }
 
     private float[] nextVector() {

@@ -35,9 +35,11 @@ class LateRetryTest extends Scenario {
     }
 
     private void startCluster(int clusterVersion) {
-        useSettings(FREQUENT_SNAPSHOTS.withInitialVersion(clusterVersion).withEngine(EngineOptions.of(ClusterSettings.DIMENSION, MAX_MEMORY_BYTES)
-                .withRequestIdRetentionMs(1_000)
-                .withMaxRequestIdCount(1_000)));
+        useSettings(FREQUENT_SNAPSHOTS
+                .withInitialVersion(clusterVersion)
+                .withEngine(EngineOptions.of(ClusterSettings.DIMENSION, MAX_MEMORY_BYTES)
+                        .withRequestIdRetentionMs(1_000)
+                        .withMaxRequestIdCount(1_000)));
         script.enterShadowPhase(A, A);
     }
 
