@@ -15,6 +15,13 @@ class HashSlotsTest {
         assertThat(HashSlots.computeSlot(namespace.getBytes(UTF_8))).isEqualTo(expectedSlot);
     }
 
+    /** The slots are from Python's {@code binascii.crc_hqx}. */
+    @ParameterizedTest
+    @CsvSource({"abcd,10294", "benutzer/jürgen/größe,5252", "用户/一二三四五,14298", "xxxxxxx,2249"})
+    void computesTheSlotOfAnyLengthAndBytes(String namespace, int expectedSlot) {
+        assertThat(HashSlots.computeSlot(namespace.getBytes(UTF_8))).isEqualTo(expectedSlot);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"{}{bar}", "{bar", "bar}"})
     void ignoresAnEmptyOrUnclosedHashTag(String namespace) {
