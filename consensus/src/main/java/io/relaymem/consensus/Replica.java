@@ -127,7 +127,7 @@ public final class Replica {
                 context.getTimeouts().electionNanos());
         legacyElection = new Election(state, new LeaseRules(state), legacyLeader, stepDuration);
         raftElection = new Election(state, new VoteRules(state), raftLeader, stepDuration);
-        follower = new Follower(state, layer -> getElection(layer).onLeaderContact());
+        follower = new Follower(state, layer -> getElection(layer).onLeaderContact(peers));
         handoff =
                 new Handoff(state, raftLeader, stepDuration, candidates -> transferLeadership(Layer.RAFT, candidates));
 
@@ -390,9 +390,9 @@ public final class Replica {
         state.setBusy(isBusy);
     }
 
-    /** Tells the peers whether the host finds this node slow. It only makes a transfer prefer other successors. */
-    public void setImpaired(boolean isImpaired) {
-        peers.setOwnHint(Envelope.IMPAIRED, isImpaired);
+    /** Tells the peers one of the {@link Envelope#hints} that only the host knows. */
+    public void setHint(int hint, boolean isSet) {
+        peers.setOwnHint(hint, isSet);
     }
 
     /** Resigns both layers for the rest of this process. {@code callback} runs once another node leads or none can. */

@@ -410,8 +410,8 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
     }
 
     @Override
-    public void setImpaired(boolean isImpaired) {
-        getReplica().setImpaired(isImpaired);
+    public void setHint(int hint, boolean isSet) {
+        getReplica().setHint(hint, isSet);
     }
 
     @Override

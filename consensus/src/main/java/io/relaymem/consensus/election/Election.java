@@ -6,6 +6,7 @@ import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.replication.Leader;
+import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.Quorum;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
@@ -82,10 +83,11 @@ public final class Election {
         return round;
     }
 
-    public void onLeaderContact() {
+    public void onLeaderContact(PeerTable peers) {
         resetBackoff();
-        failureDetector.recordContact(state.getEpoch(layer), context.getNowNanos());
         int leaderId = state.getLayer(layer).getLeaderId();
+        failureDetector.recordContact(
+                state.getEpoch(layer), context.getNowNanos(), peers.hasHint(leaderId, Envelope.PAUSING));
         supportNode(leaderId, rules.getSupportNanos(failureDetector.getTimeoutNanos()));
         campaignNanos = supportEndNanos + computeSuccessionDelayNanos(leaderId);
         remainingFastRetryCount = FAST_RETRY_COUNT;

@@ -17,6 +17,7 @@ final class FailureDetector {
     private long timeoutNanos;
     private long contactNanos;
     private long contactEpoch = -1;
+    private boolean isPauseAnnounced;
 
     FailureDetector(Timeouts timeouts) {
         minTimeoutNanos = 2 * timeouts.heartbeatNanos();
@@ -24,12 +25,14 @@ final class FailureDetector {
         timeoutNanos = timeouts.electionNanos();
     }
 
-    void recordContact(long epoch, long nowNanos) {
-        if (epoch == contactEpoch) {
+    /** An announced pause says nothing about the later intervals. */
+    void recordContact(long epoch, long nowNanos, boolean announcesPause) {
+        if (epoch == contactEpoch && !isPauseAnnounced) {
             long intervalNanos = nowNanos - contactNanos;
             long decayedNanos = timeoutNanos - (long) (timeoutNanos * (intervalNanos / DECAY_NANOS));
             setTimeout(Math.max(decayedNanos, INTERVAL_FACTOR * intervalNanos));
         }
+        isPauseAnnounced = announcesPause;
         contactEpoch = epoch;
         contactNanos = nowNanos;
     }
@@ -40,11 +43,11 @@ final class FailureDetector {
     }
 
     long getTimeoutNanos() {
-        return timeoutNanos;
+        return isPauseAnnounced ? maxTimeoutNanos : timeoutNanos;
     }
 
     boolean isLeaderSilent(long nowNanos) {
-        return nowNanos - contactNanos > timeoutNanos;
+        return nowNanos - contactNanos > getTimeoutNanos();
     }
 
     private void setTimeout(long nanos) {

@@ -29,6 +29,12 @@ public record Envelope(
     /** Nothing at the sender waits for a commit that no barrier reply tells it, so a leader may delay those of writes. */
     public static final int ACCEPTS_LATE_COMMITS = 2;
 
+    /** The sender's process is about to stop for a full garbage collection, so its followers use their longest timeout. */
+    public static final int PAUSING = 4;
+
+    /** The sender's host has seen no recent pause of its process that would delay a write. */
+    public static final int UNDISTURBED = 8;
+
     public boolean hasHint(int hint) {
         return (hints & hint) != 0;
     }

@@ -47,7 +47,8 @@ public final class ProgressReports {
                         report.appliedIndex(),
                         committedCount - report.historyIndex() + report.pendingEntryCount(),
                         upgrade.getVersions(nodeId),
-                        peers.hasHint(nodeId, Envelope.IMPAIRED)));
+                        peers.hasHint(nodeId, Envelope.IMPAIRED),
+                        peers.hasHint(nodeId, Envelope.UNDISTURBED)));
             }
         }
         long logBytes = 0;

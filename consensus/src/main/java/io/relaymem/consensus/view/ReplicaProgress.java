@@ -42,5 +42,6 @@ public record ReplicaProgress(
             long appliedIndex,
             long lagEntries,
             NodeVersions versions,
-            boolean impaired) {}
+            boolean impaired,
+            boolean undisturbed) {}
 }

@@ -1,6 +1,7 @@
 package io.relaymem.server.health;
 
 import io.netty.channel.Channel;
+import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.server.clock.MonotonicClock;
@@ -122,7 +123,7 @@ public final class HealthMonitor {
 
         updateImpairments(progress.peers().size(), nowNanos);
         boolean isReported = cpu.isContended() || nowNanos - reportedUntilNanos < 0;
-        replica.setImpaired(isReported);
+        replica.setHint(Envelope.IMPAIRED, isReported);
         resignIfImpaired(progress, isReported, nowNanos);
     }
 

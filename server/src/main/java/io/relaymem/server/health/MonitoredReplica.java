@@ -13,6 +13,6 @@ public interface MonitoredReplica extends ReplicaGateway, StatusSource {
     /** Returns the channel that carries appends and barriers, for each connected peer. */
     List<Channel> listPeerChannels();
 
-    /** Tells the peers whether this node would be a bad leader. */
-    void setImpaired(boolean isImpaired);
+    /** Sets or clears one of the {@link io.relaymem.consensus.message.Envelope#hints} that the peers receive. */
+    void setHint(int hint, boolean isSet);
 }

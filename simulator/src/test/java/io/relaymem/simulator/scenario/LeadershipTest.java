@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.WriteRequest;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.RoundKind;
 import io.relaymem.consensus.request.MigrationStep;
@@ -28,7 +29,7 @@ class LeadershipTest extends Scenario {
     void transferWithoutATargetAvoidsImpairedNodes() {
         script.enterRaftPhase(A);
         for (int nodeId : new int[] {B, C, E}) {
-            getNode(nodeId).callReplica(replica -> replica.setImpaired(true));
+            getNode(nodeId).callReplica(replica -> replica.setHint(Envelope.IMPAIRED, true));
         }
         exchangeMessages();
         assertThat(getNode(A).getReplica().getProgress().peers())
@@ -36,6 +37,20 @@ class LeadershipTest extends Scenario {
                 .containsExactly(true, true, false, true);
         getNode(A).callReplica(replica -> replica.requestTransfer(ClusterView.NO_NODE, _ -> {}));
         script.runUntil("node D leads", () -> getState(D).isLeader(Layer.RAFT));
+    }
+
+    @Test
+    void leaderOutlastsAPauseOnlyIfItHasAnnouncedIt() {
+        script.enterRaftPhase(A);
+        script.runFor(30 * SECOND);
+        for (boolean isAnnounced : new boolean[] {true, false}) {
+            getNode(A).callReplica(replica -> replica.setHint(Envelope.PAUSING, isAnnounced));
+            script.runFor(200 * MILLISECOND);
+            getNode(A).pauseProcess();
+            script.runFor(600 * MILLISECOND);
+            assertThat(getState(B).getLayer(RAFT).getLeaderId()).isEqualTo(isAnnounced ? A : ClusterView.NO_NODE);
+            getNode(A).resumeProcess();
+        }
     }
 
     @Test
