@@ -13,8 +13,14 @@ final class CpuStarvationDetector {
     /** A single pause, however long, is one window. */
     private static final int STARVED_WINDOW_COUNT = 5;
 
-    private static final int HISTORY_WINDOW_COUNT = 10;
-    private static final int CONTENDED_WINDOW_COUNT = 5;
+    /** Fewer, so that a fault that hits all nodes at once is reported before the leader resigns. */
+    private static final int CONTENDED_WINDOW_COUNT = 3;
+
+    /** Five seconds. */
+    private static final int HISTORY_WINDOW_COUNT = 25;
+
+    /** Long pauses in this many windows of the history delay about 5% of the writes. */
+    private static final int INTERRUPTED_WINDOW_COUNT = 9;
 
     private static final double STARVED_PAUSE_SHARE = 0.2;
     private static final double STARVED_WAIT_SHARE = 0.5;
@@ -25,12 +31,17 @@ final class CpuStarvationDetector {
     /** A process that uses this share of its CPUs delays itself, and its work would follow the leadership. */
     private static final double SATURATED_CPU_SHARE = 0.7;
 
+    /** From this share on, the process's other threads explain the waits of the replica's thread. */
+    private static final double SELF_DELAYING_CPU_SHARE = 0.5;
+
     private final int processorCount;
     private @Nullable CpuSample windowStart;
     private int starvedWindowCount;
+    private boolean wasSaturated;
 
-    /** Has a bit for each recent window, the latest one lowest. */
+    // These have a bit for each window of the history, the latest one lowest.
     private int contendedWindowMask;
+    private int interruptedWindowMask;
 
     CpuStarvationDetector(int processorCount) {
         this.processorCount = processorCount;
@@ -44,8 +55,9 @@ final class CpuStarvationDetector {
         if (window.elapsedNanos() >= WINDOW_NANOS) {
             windowStart = sample;
             starvedWindowCount = isStarvedWindow(window) ? starvedWindowCount + 1 : 0;
-            contendedWindowMask =
-                    (contendedWindowMask << 1 | (isContendedWindow(window) ? 1 : 0)) % (1 << HISTORY_WINDOW_COUNT);
+            contendedWindowMask = appendWindow(contendedWindowMask, isContendedWindow(window));
+            interruptedWindowMask = appendWindow(interruptedWindowMask, window.longPauseCount() > 0);
+            wasSaturated = isSaturated(window);
         }
     }
 
@@ -56,14 +68,40 @@ final class CpuStarvationDetector {
 
     /** Returns whether this node would be no better a leader than a starved one. */
     boolean isContended() {
-        return Integer.bitCount(contendedWindowMask) >= CONTENDED_WINDOW_COUNT;
+        return countLatestWindows(contendedWindowMask, CONTENDED_WINDOW_COUNT) == CONTENDED_WINDOW_COUNT
+                || countLatestWindows(contendedWindowMask, 2 * STARVED_WINDOW_COUNT) >= STARVED_WINDOW_COUNT;
+    }
+
+    /** Returns whether a leader that is not starved should still resign in favour of an {@link #isUndisturbed undisturbed} node. */
+    boolean isOftenPaused() {
+        return !wasSaturated
+                && (interruptedWindowMask & 1) != 0
+                && (countLatestWindows(interruptedWindowMask, STARVED_WINDOW_COUNT + 1) > STARVED_WINDOW_COUNT
+                        || Integer.bitCount(interruptedWindowMask) >= INTERRUPTED_WINDOW_COUNT);
+    }
+
+    boolean isUndisturbed() {
+        return Integer.bitCount(interruptedWindowMask) <= 1;
+    }
+
+    private static int appendWindow(int mask, boolean isSet) {
+        return (mask << 1 | (isSet ? 1 : 0)) % (1 << HISTORY_WINDOW_COUNT);
+    }
+
+    private static int countLatestWindows(int mask, int windowCount) {
+        return Integer.bitCount(mask % (1 << windowCount));
+    }
+
+    private boolean isSaturated(CpuSample window) {
+        return exceedsShare(window.processNanos(), window, SATURATED_CPU_SHARE * processorCount);
     }
 
     private boolean isStarvedWindow(CpuSample window) {
-        boolean isDelayed = exceedsShare(window.pausedNanos(), window, STARVED_PAUSE_SHARE)
-                || (exceedsShare(window.waitNanos(), window, STARVED_WAIT_SHARE)
-                        && window.waitNanos() > STARVED_MEAN_WAIT_NANOS * window.waitCount());
-        return isDelayed && !exceedsShare(window.processNanos(), window, SATURATED_CPU_SHARE * processorCount);
+        boolean isPaused = exceedsShare(window.pausedNanos(), window, STARVED_PAUSE_SHARE) && !isSaturated(window);
+        boolean waitsForOthers = exceedsShare(window.waitNanos(), window, STARVED_WAIT_SHARE)
+                && window.waitNanos() > STARVED_MEAN_WAIT_NANOS * window.waitCount()
+                && !exceedsShare(window.processNanos(), window, SELF_DELAYING_CPU_SHARE * processorCount);
+        return isPaused || waitsForOthers;
     }
 
     private static boolean isContendedWindow(CpuSample window) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CpuStarvationDetectorTest {
     private final CpuStarvationDetector detector = new CpuStarvationDetector(/* processorCount= */ 4);
-    private CpuSample total = new CpuSample(0, 0, 0, 0, 0);
+    private CpuSample total = new CpuSample(0, 0, 0, 0, 0, 0);
 
     /** The columns are milliseconds and wake-ups in each 100 ms. */
     @ParameterizedTest(name = "{0}")
@@ -19,6 +19,7 @@ class CpuStarvationDetectorTest {
         "beside busy processes, 0, 20, 60, 30, true, true",
         "on a loaded machine, 6, 30, 30, 100, false, true",
         "saturated by its own work, 0, 390, 60, 30, false, true",
+        "saturated beside steal time, 0, 240, 60, 30, false, true",
         "throttled at its CPU quota, 40, 390, 40, 100, false, true"
     })
     void classifiesTheProcess(
@@ -46,10 +47,42 @@ class CpuStarvationDetectorTest {
         }
     }
 
+    /** A pause of {@code pausedMs} falls into one of every {@code period} intervals of 100 ms. */
+    @ParameterizedTest
+    @CsvSource({
+        "15, 1, 30, true, false",
+        "40, 5, 30, true, false",
+        "40, 20, 30, false, false",
+        "40, 60, 30, false, true",
+        "6, 1, 30, false, true",
+        "15, 1, 390, false, false"
+    })
+    void frequentPausesBelowStarvationAreReported(
+            long pausedMs, int period, long processMs, boolean isOftenPaused, boolean isUndisturbed) {
+        for (int count = 0; count <= 120; count++) {
+            addInterval(100, count % period == 0 ? pausedMs : 0, processMs, 1, 300);
+        }
+
+        assertThat(detector.isStarved()).isFalse();
+        assertThat(detector.isOftenPaused()).isEqualTo(isOftenPaused);
+        assertThat(detector.isUndisturbed()).isEqualTo(isUndisturbed);
+    }
+
+    @Test
+    void nodeIsContendedTwoWindowsBeforeItIsStarved() {
+        while (!detector.isContended()) {
+            addInterval(200, 80, 20, 1, 150);
+        }
+        addInterval(200, 80, 20, 1, 150);
+
+        assertThat(detector.isStarved()).isFalse();
+    }
+
     private void addInterval(long elapsedMs, long pausedMs, long processMs, long waitMs, long waitCount) {
         total = new CpuSample(
                 total.elapsedNanos() + TimeUnit.MILLISECONDS.toNanos(elapsedMs),
                 total.pausedNanos() + TimeUnit.MILLISECONDS.toNanos(pausedMs),
+                total.longPauseCount() + (pausedMs >= 10 ? 1 : 0),
                 total.processNanos() + TimeUnit.MILLISECONDS.toNanos(processMs),
                 total.waitNanos() + TimeUnit.MILLISECONDS.toNanos(waitMs),
                 total.waitCount() + waitCount);

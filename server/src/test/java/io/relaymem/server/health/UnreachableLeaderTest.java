@@ -25,11 +25,13 @@ import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loses real packets without privileges, by a filter on the receiving socket. */
 class UnreachableLeaderTest {
@@ -78,6 +80,24 @@ class UnreachableLeaderTest {
                     () -> monitor.getPath("/metrics")
                             .body()
                             .contains("relaymem_impairment{impairment=\"unreachable_from_clients\"} 0.0"));
+        }
+    }
+
+    /** After each timeout at the leader, such a client only asks another node for the topology. */
+    @Test
+    @ExpectedToFail(
+            value = "a follower cannot tell these queries from periodic ones",
+            withExceptions = AssertionError.class)
+    void stockClientThatCannotReachTheLeaderWritesThroughAFollower(@TempDir Path directory) throws Exception {
+        try (InProcessCluster cluster = InProcessCluster.startServing(directory, 3)) {
+            for (int nodeId = 1; nodeId <= 3; nodeId++) {
+                SocketClient client = cluster.connectResp(nodeId);
+                for (int refreshCount = 0; refreshCount < 10; refreshCount++) {
+                    client.callInline("CLUSTER SLOTS");
+                }
+                assertThat(client.callInline("MEM.REMEMBER u m REQID r TEXT tea"))
+                        .isInstanceOf(List.class);
+            }
         }
     }
 
