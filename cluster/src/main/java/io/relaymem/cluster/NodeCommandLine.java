@@ -3,18 +3,13 @@ package io.relaymem.cluster;
 import io.relaymem.server.config.LoopSizing;
 import io.relaymem.server.warmup.NodeWarmup;
 import java.io.File;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.commons.io.IOUtils;
 
 /** Builds the command that runs a node, by default with the JDK and the class path of the current process. */
 final class NodeCommandLine {
@@ -30,20 +25,6 @@ final class NodeCommandLine {
      * this process would otherwise get one node's share for the traffic of all nodes and clients.
      */
     private static final List<String> SHARED_SESSION_PREFIX = List.of("env", "--ignore-signal=INT");
-
-    /**
-     * Four times C2's default thresholds, for nodes without a core each, whose compiler takes its CPU time from the
-     * event loop. See journal/cold-start.md.
-     */
-    private static final List<String> DELAYED_OPTIMIZATION_OPTIONS = List.of(
-            "-XX:Tier4InvocationThreshold=20000",
-            "-XX:Tier4MinInvocationThreshold=2400",
-            "-XX:Tier4CompileThreshold=60000",
-            "-XX:Tier4BackEdgeThreshold=160000");
-
-    private static final int OPTIMIZATION_DELAY_FACTOR = 4;
-    private static final Pattern THRESHOLD_SCALING =
-            Pattern.compile("(-XX:CompileCommand=CompileThresholdScaling,.+,)([0-9.]+)");
 
     private NodeCommandLine() {}
 
@@ -68,13 +49,9 @@ final class NodeCommandLine {
             ClusterOptions options, List<String> overrides, int coreCount, Path configFile) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        List<String> defaultOptions = readDefaultJvmOptions();
-        command.addAll(defaultOptions);
+        command.addAll(CompilerOptions.readDefaultJvmOptions());
         command.add("-Dlogback.configurationFile=io/relaymem/cluster/node-logback.xml");
-        if (options.nodeCount() > coreCount) {
-            command.addAll(DELAYED_OPTIMIZATION_OPTIONS);
-            command.addAll(rescaleThresholds(defaultOptions));
-        }
+        command.addAll(CompilerOptions.listOverrides(options.nodeCount(), coreCount));
         String warmupMode = System.getProperty(NodeWarmup.MODE_PROPERTY);
         if (warmupMode != null) {
             command.add("-D" + NodeWarmup.MODE_PROPERTY + "=" + warmupMode);
@@ -105,26 +82,6 @@ final class NodeCommandLine {
                                 userOptions));
         overrides.addAll(userOptions);
         return overrides;
-    }
-
-    /** Returns the options with which the methods that {@code jvmOptions} compile early keep their absolute thresholds. */
-    private static List<String> rescaleThresholds(List<String> jvmOptions) {
-        return jvmOptions.stream()
-                .map(THRESHOLD_SCALING::matcher)
-                .filter(Matcher::matches)
-                .map(option -> option.group(1) + Double.parseDouble(option.group(2)) / OPTIMIZATION_DELAY_FACTOR)
-                .toList();
-    }
-
-    private static List<String> readDefaultJvmOptions() {
-        try {
-            return IOUtils.resourceToString("/io/relaymem/cluster/node-jvm.options", StandardCharsets.UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith("-"))
-                    .toList();
-        } catch (IOException e) {
-            throw ClusterException.fromIoFailure("read node-jvm.options", e);
-        }
     }
 
     /** Entries become absolute, because a node runs in its own directory. */

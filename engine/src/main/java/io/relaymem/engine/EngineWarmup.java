@@ -29,6 +29,7 @@ public final class EngineWarmup implements RecallSink {
 
     private static final int SNAPSHOT_BLOCK_BYTES = 64 << 10;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+    private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration TIMEOUT = Duration.ofMillis(1_500);
 
     private final SplittableRandom random = new SplittableRandom(0);
@@ -58,8 +59,12 @@ public final class EngineWarmup implements RecallSink {
                 var _ = warmup.measureSearchNanos(engine);
             }
             long deadline = System.nanoTime() + TIMEOUT.toNanos();
-            while (!warmup.isSearchFast(engine) && System.nanoTime() - deadline < 0) {
-                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            for (long searchNanos;
+                    (searchNanos = warmup.measureRepeatedSearchNanos(engine)) >= COMPILED_SEARCH_NANOS
+                            && System.nanoTime() - deadline < 0; ) {
+                // A slow search takes the compiler's CPU time.
+                LockSupport.parkNanos(
+                        Math.clamp(20 * searchNanos, POLL_INTERVAL.toNanos(), MAX_POLL_INTERVAL.toNanos()));
             }
         }
     }
@@ -92,9 +97,9 @@ public final class EngineWarmup implements RecallSink {
     }
 
     /** The first search after a pause has cold caches. */
-    private boolean isSearchFast(MemoryEngine engine) {
+    private long measureRepeatedSearchNanos(MemoryEngine engine) {
         var _ = measureSearchNanos(engine);
-        return measureSearchNanos(engine) < COMPILED_SEARCH_NANOS;
+        return measureSearchNanos(engine);
     }
 
     private long measureSearchNanos(MemoryEngine engine) {

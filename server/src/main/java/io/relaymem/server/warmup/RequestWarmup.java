@@ -106,7 +106,10 @@ public final class RequestWarmup {
         int roundCount = NodeWarmup.isShort() ? 1 : pipelines.scaleCount(FIRST_COMPILATION_ROUND_COUNT);
         for (int round = 0; round < roundCount; round += WarmupPipelines.ROUNDS_PER_PIPELINE) {
             resp.sendRequests(pipelines.formatRespPipeline());
-            http.sendRequests(pipelines.formatHttpPipeline());
+            // On one CPU, further HTTP requests would delay every start by over half a second.
+            if (round == 0 || Runtime.getRuntime().availableProcessors() > 1) {
+                http.sendRequests(pipelines.formatHttpPipeline());
+            }
         }
     }
 }
