@@ -16,6 +16,7 @@ import io.relaymem.server.connection.RecallWorkers;
 import io.relaymem.server.connection.RequestProcessor;
 import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.health.HealthMonitor;
+import io.relaymem.server.health.PauseAnnouncer;
 import io.relaymem.server.http.HttpConnection;
 import io.relaymem.server.http.OperatorEndpoints;
 import io.relaymem.server.loop.DescriptorTable;
@@ -49,6 +50,9 @@ public final class Node implements AutoCloseable {
 
     /** The time slice while the replica has more to do, which gives applying priority over recalls. */
     private static final long REDUCED_TIME_SLICE_NANOS = 50_000;
+
+    /** Leaves two client loops for TLS handshakes, which then serve 10,000 new clients in 5 s. */
+    private static final int MIN_LOOP_COUNT_TO_SPARE_ONE = 3;
 
     private static final long MAX_LISTEN_DELAY_MS = 10_000;
     private static final Duration WRITE_RATE_INTERVAL = Duration.ofMillis(100);
@@ -163,6 +167,10 @@ public final class Node implements AutoCloseable {
             host.reloadCredentials();
             leaderDrain.transferIfDrained();
         });
+    }
+
+    PauseAnnouncer createPauseAnnouncer() {
+        return PauseAnnouncer.createFor(host);
     }
 
     /** Makes this node resign as leader while it is impaired. */
@@ -296,8 +304,12 @@ public final class Node implements AutoCloseable {
         }
     }
 
+    /** Returns the loops that get new connections. */
     private List<IoLoop> getClientLoops() {
-        return loops.subList(loops.size() - config.settings().countClientLoops(), loops.size());
+        int count = config.settings().countClientLoops();
+        // Active connections are packed on the first of them, which a burst of handshakes must not delay.
+        boolean sparesFirstLoop = config.security().tls() != null && count >= MIN_LOOP_COUNT_TO_SPARE_ONE;
+        return loops.subList(loops.size() - count + (sparesFirstLoop ? 1 : 0), loops.size());
     }
 
     private RequestProcessor getProcessor(Channel channel) {

@@ -49,7 +49,6 @@ public final class NodeMain {
     public static int run(Path configFile) {
         HostNames.configureCache();
         AsyncLogging.wrapAppenders();
-        OldGenerationLimit.startMonitoring();
         // Netty otherwise captures a stack trace for every 128th buffer.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         Node node;
@@ -64,6 +63,7 @@ public final class NodeMain {
                     () -> NodeWarmup.warmUp(config.settings()),
                     Thread.ofPlatform().name("warm-up").daemon()::start);
             node = new Node(config, NodeMain::haltProcess);
+            OldGenerationLimit.startMonitoring(node.createPauseAnnouncer());
             node.watchFiles(configFile);
             node.startWithWarmup(warmup);
         } catch (ConfigException | StorageException | DivergedException e) {

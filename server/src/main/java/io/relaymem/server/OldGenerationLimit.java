@@ -4,6 +4,7 @@ import io.relaymem.server.heap.EarlyCollections;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
+import java.util.concurrent.Executor;
 import javax.management.NotificationEmitter;
 
 /**
@@ -13,21 +14,24 @@ import javax.management.NotificationEmitter;
 final class OldGenerationLimit {
     private static final String SERIAL_POOL_NAME = "Tenured Gen";
 
+    /** Each connection adds about 20 µs to a full collection. */
+    private static final int LONG_PAUSE_CONNECTION_COUNT = 1_000;
+
     private OldGenerationLimit() {}
 
-    /** Does nothing under another collector. */
-    static void startMonitoring() {
+    /** Does nothing under another collector. {@code longPauses} runs the collections that could depose a leader. */
+    static void startMonitoring(Executor longPauses) {
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
             if (pool.getName().equals(SERIAL_POOL_NAME)) {
                 ((NotificationEmitter) ManagementFactory.getMemoryMXBean())
-                        .addNotificationListener((_, _) -> collectGarbage(pool), null, null);
+                        .addNotificationListener((_, _) -> collectGarbage(pool, longPauses), null, null);
                 updateThreshold(pool);
             }
         }
     }
 
-    private static void collectGarbage(MemoryPoolMXBean pool) {
-        // A full collection during a burst of connections would free little, and its pause would depose a leader.
+    private static void collectGarbage(MemoryPoolMXBean pool, Executor longPauses) {
+        // A full collection during a burst of connections would free little.
         MemoryUsage usage = pool.getUsage();
         long raisedBytes =
                 Math.min(usage.getInit() + EarlyCollections.SYSTEM.estimatePromotedBytes(), usage.getMax() / 2);
@@ -35,7 +39,11 @@ final class OldGenerationLimit {
             pool.setUsageThreshold(raisedBytes);
             return;
         }
-        System.gc();
+        if (EarlyCollections.SYSTEM.getConnectionCount() >= LONG_PAUSE_CONNECTION_COUNT) {
+            longPauses.execute(System::gc);
+        } else {
+            System.gc();
+        }
         updateThreshold(pool);
     }
 

@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.UnsafeApi;
 
 /**
  * Splits the collection of a burst of new connections into short pauses. Serial GC copies each connection's objects, and 10,000
@@ -12,7 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * See journal/reconnection-storms.md.
  */
 public final class EarlyCollections {
-    public static final int CONNECTIONS_PER_COLLECTION = 256;
+    static final int CONNECTIONS_PER_COLLECTION = 128;
 
     /** The heap belongs to the process. */
     public static final EarlyCollections SYSTEM = new EarlyCollections(
@@ -23,11 +24,14 @@ public final class EarlyCollections {
     /** A TLS connection has 5 KiB of objects, and a client needs up to four attempts in a burst. */
     private static final long PROMOTED_BYTES_PER_CONNECTION = 20 << 10;
 
-    private static final int FILLER_BYTES = 256 << 10;
+    private static final int FILLER_BYTES = 2 << 20;
+    private static final int COMPILATION_CALL_COUNT = 200_000;
 
     /** Keeps the compiler from removing the allocation. */
     @SuppressWarnings("UnusedVariable")
-    private static volatile byte[] filler = new byte[0];
+    private static volatile Object filler = new Object();
+
+    private static volatile boolean isFillerCompiled;
 
     private final Executor executor;
     private final Runnable collection;
@@ -53,6 +57,11 @@ public final class EarlyCollections {
         }
     }
 
+    /** Returns the number of connections when the last one was accepted. */
+    public int getConnectionCount() {
+        return latestCount;
+    }
+
     /** Returns how much of the old generation the connections, and the abandoned attempts of their burst, may have filled. */
     public long estimatePromotedBytes() {
         return latestCount * PROMOTED_BYTES_PER_CONNECTION;
@@ -72,11 +81,22 @@ public final class EarlyCollections {
     private static void collectYoungGeneration() {
         if (ManagementFactory.getGarbageCollectorMXBeans().stream()
                 .anyMatch(collector -> collector.getName().equals(YOUNG_COLLECTOR_NAME))) {
+            if (!isFillerCompiled) {
+                isFillerCompiled = true;
+                for (int count = 0; count < COMPILATION_CALL_COUNT; count++) {
+                    allocateFiller(0);
+                }
+            }
             long initialCount = countCollections();
             while (countCollections() == initialCount) {
-                filler = new byte[FILLER_BYTES];
+                allocateFiller(FILLER_BYTES);
             }
         }
+    }
+
+    /** Optimized code does not clear the array, which would take 20 ms for a whole eden. */
+    private static void allocateFiller(int byteCount) {
+        filler = UnsafeApi.allocateUninitializedArray(byte.class, byteCount);
     }
 
     /** A full collection can take the place of a young one. */

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
  */
 final class HandshakeQueue {
     private static final int MIN_BACKLOG_COUNT = 16;
+    private static final int HANDSHAKES_PER_COLLECTION = 64;
 
     private final Executor deferredTasks;
     private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
@@ -50,7 +51,7 @@ final class HandshakeQueue {
             waiting.removeLast().run();
         }
         burstCount = waiting.isEmpty() ? 0 : burstCount + 1;
-        if (burstCount > 0 && burstCount % EarlyCollections.CONNECTIONS_PER_COLLECTION == 0) {
+        if (burstCount > 0 && burstCount % HANDSHAKES_PER_COLLECTION == 0) {
             // A fifth of a connection's objects are created after it was accepted.
             EarlyCollections.SYSTEM.requestCollection();
         }
