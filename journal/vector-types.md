@@ -49,8 +49,20 @@ The records of one namespace are scattered, and this machine reads such 1 KB pie
 The MCP server tags a memory with a hash of its vector, to notice another client's change. A rounded vector no longer matched, so on such a cluster it would have given no memory a score. Reading its code showed that; no engine test could.
 It now hashes the rounded vector. If only that hash differs, as after a change of the type, it embeds the text again and compares.
 
+## Short vectors have the index too
+
+At 64 dimensions the record's header cost as much as its vector, and a search of 1,000 took 76 µs against 11. The index is small there, so up to 128 dimensions it now
+holds the decoded values of all types. `SearchBenchmark 300 1000 64`, one run each: 9.0 µs for both, and 575 bytes a memory (490 before) against float32's 760.
+
+For 1,024 dimensions the index would add 512 to 1,044 bytes, and the target of 1,600 has 7 to spare. That search takes 288 µs: 53% loading 1.1 MB, which is 7 GB/s,
+and 26% in the kernel. Its limit of 122 µs is above float32's 103, which reads 4 bits of each component. Storing the high and the low 4 bits apart would halve the bytes (reasoned).
+
+## Subnormal int8 vectors
+
+A subnormal scale has few bits, so rounding it down clamped the largest code: 2e-43 became 1.78e-43. Rounding it up to any value would let a second encoding choose another scale.
+It is now the next power of two, with an error of at most 1/127.
+
 ## What stands in the way
 
 - That scattering. Keeping a namespace's records together in the allocator would give up to 2.4 times.
-- At 64 dimensions the record's header costs as much as its vector: 76 µs against 11.
 - Existing memories are converted only by rewriting them.

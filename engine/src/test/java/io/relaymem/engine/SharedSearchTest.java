@@ -23,17 +23,15 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares searches whose steps other threads share with the same searches on one thread. */
 final class SharedSearchTest {
-    private static final int DIMENSION = 4;
     private static final int ID_COUNT = 90_000;
     private static final int BATCH_SIZE = 1_000;
-    private static final EngineOptions OPTIONS = EngineDriver.createOptions(DIMENSION);
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final RequestGenerator generator = new RequestGenerator(random, DIMENSION, 1, 1);
+    private RequestGenerator generator;
     private VectorType type = VectorType.FLOAT32;
 
     @AutoClose
-    private final EngineDriver driver = new EngineDriver(OPTIONS);
+    private EngineDriver driver;
 
     /** Helpers and writes alternate with the search's own steps. Forgets move the last vectors into scanned and unscanned slots. */
     @ParameterizedTest
@@ -114,7 +112,11 @@ final class SharedSearchTest {
         };
     }
 
+    /** Shorter int8 vectors would be in the vector index, like float32 ones. */
     private void loadMemories() {
+        int dimension = type == VectorType.INT8 ? 129 : 4;
+        generator = new RequestGenerator(random, dimension, 1, 1);
+        driver = new EngineDriver(EngineDriver.createOptions(dimension));
         for (int first = 0; first < ID_COUNT; first += BATCH_SIZE) {
             applyWrite(IntStream.range(first, first + BATCH_SIZE)
                     .mapToObj(this::createRemember)

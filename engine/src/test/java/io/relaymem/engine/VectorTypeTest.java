@@ -54,8 +54,28 @@ final class VectorTypeTest {
         assertThat(roundVector(type, new float[] {0, Float.MIN_VALUE})).containsExactly(0, Float.MIN_VALUE);
     }
 
+    @Test
+    void int8KeepsSubnormalVectorsWithinOneCodeAndRoundsThemOnce() {
+        for (float magnitude = Float.MIN_VALUE; magnitude < 1.4e-36f; magnitude = Math.nextUp(magnitude * 1.01f)) {
+            float[] vector = {magnitude, -magnitude / 3};
+            float[] rounded = roundVector(VectorType.INT8, vector);
+
+            for (int i = 0; i < vector.length; i++) {
+                assertThat((double) rounded[i]).isCloseTo(vector[i], within(magnitude / 127.0));
+            }
+            assertThat(roundVector(VectorType.INT8, rounded)).containsExactly(rounded);
+        }
+    }
+
     @ParameterizedTest(name = "{0}, dimension {1}, {2} ids")
-    @CsvSource({"INT8, 1, 100", "INT8, 65, 3000", "INT8, 1537, 200", "FLOAT16, 3, 500", "FLOAT16, 384, 300", ", 33, 400"
+    @CsvSource({
+        "INT8, 1, 100",
+        "INT8, 65, 3000",
+        "INT8, 1537, 200",
+        "FLOAT16, 3, 500",
+        "FLOAT16, 384, 300",
+        ", 33, 400",
+        ", 133, 400"
     })
     void matchesReferenceEngineAcrossRestores(VectorType fixedType, int dimension, int idCount) {
         EngineOptions options = EngineDriver.createOptions(dimension);

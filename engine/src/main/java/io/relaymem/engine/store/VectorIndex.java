@@ -15,6 +15,7 @@ import static io.relaymem.engine.vector.VectorBlock.LANE_COUNT;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.PagedArray;
 import io.relaymem.engine.offheap.Prefetcher;
+import io.relaymem.engine.query.VectorDecoder;
 import io.relaymem.engine.vector.Axis;
 import io.relaymem.engine.vector.FineCodes;
 import io.relaymem.engine.vector.VectorBlock;
@@ -22,7 +23,7 @@ import io.relaymem.engine.vector.VectorQuantizer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * Operations on the quantized copies of a namespace's float32 vectors. Each 16 slots have one element in each of two arrays: the {@link
+ * Operations on the quantized copies of a namespace's vectors. Each 16 slots have one element in each of two arrays: the {@link
  * VectorBlock}, which every search reads, and the details, which are 16 tag signatures and 16 entries of {@link FineCodes}.
  *
  * <p>A removal leaves its slot vacant for the next insertion or, if 16 are vacant already, moves the last vector there.
@@ -47,11 +48,18 @@ public final class VectorIndex {
     /** The first 16 slots and the axis are as large as five vectors, so the namespace must be as large as this many. */
     private static final long MIN_VECTOR_EQUIVALENTS = 12;
 
+    /**
+     * Longer float16 and int8 vectors get no slot, which would take as much memory as an int8 vector. Up to here, a slot is small beside
+     * the rest of a memory, and makes a search several times faster. See journal/vector-types.md.
+     */
+    private static final int MAX_INDEXED_COMPACT_DIMENSION = 128;
+
     private static final int MAX_VACANCY_COUNT = 16;
     private static final int VACANCIES_BYTES = MAX_VACANCY_COUNT * Integer.BYTES;
     private static final int SIGNATURES_BYTES = LANE_COUNT * Integer.BYTES;
 
     private final Allocator allocator;
+    private final VectorDecoder decoder = new VectorDecoder(1);
     private final int dimension;
     private final int blockBytes;
     private final int fineEntryBytes;
@@ -72,7 +80,7 @@ public final class VectorIndex {
         return getUnsignedByte(Namespace.getVectorIndex(namespace) + ENABLED) != 0;
     }
 
-    /** Returns whether the namespace has ever had a float16 or int8 vector. Those get no slot. */
+    /** Returns whether the namespace has ever had a float16 or int8 vector that is too long for a slot. */
     public static boolean mayHaveCompactVectors(long namespace) {
         return getUnsignedByte(Namespace.getVectorIndex(namespace) + HAS_COMPACT_VECTORS) != 0;
     }
@@ -157,7 +165,7 @@ public final class VectorIndex {
 
     /** Indexes a record that the namespace's version index and totals already include. */
     void addRecord(long namespace, long record, int signature) {
-        if (MemoryRecord.hasCompactVector(record)) {
+        if (dimension > MAX_INDEXED_COMPACT_DIMENSION && MemoryRecord.hasCompactVector(record)) {
             putByte(Namespace.getVectorIndex(namespace) + HAS_COMPACT_VECTORS, 1);
         }
         if (isEnabled(namespace)) {
@@ -196,22 +204,23 @@ public final class VectorIndex {
         }
     }
 
-    private static boolean hasFloatVector(long record) {
-        return MemoryRecord.hasVector(record) && !MemoryRecord.hasCompactVector(record);
+    private boolean needsSlot(long record) {
+        return MemoryRecord.hasVector(record)
+                && (dimension <= MAX_INDEXED_COMPACT_DIMENSION || !MemoryRecord.hasCompactVector(record));
     }
 
-    private static boolean containsRecord(long namespace, long record) {
-        return isEnabled(namespace) && hasFloatVector(record);
+    private boolean containsRecord(long namespace, long record) {
+        return isEnabled(namespace) && needsSlot(record);
     }
 
     private void insertVector(long namespace, long record, int signature) {
-        if (!hasFloatVector(record)) {
+        if (!needsSlot(record)) {
             return;
         }
-        long vector = MemoryRecord.getVectorAddress(record);
         if (getVacancyField(namespace, 0) == NULL) {
             createAxis(namespace, LongArrayList.of(record));
         }
+        long vector = decoder.findFloats(record, 0);
         int slot = allocateSlot(namespace);
         long fineEntry = getFineEntry(namespace, slot);
         VectorQuantizer.getForCurrentThread(dimension)
@@ -222,12 +231,12 @@ public final class VectorIndex {
     }
 
     private void createAxis(long namespace, LongArrayList records) {
-        LongArrayList vectors = LongArrayList.toList(
-                records.longStream().filter(VectorIndex::hasFloatVector).map(MemoryRecord::getVectorAddress));
+        LongArrayList vectors = LongArrayList.toList(records.longStream().filter(this::needsSlot));
         if (!vectors.isEmpty()) {
             long vacancies = allocator.allocate(VACANCIES_BYTES + dimension * Float.BYTES);
             putLong(Namespace.getVectorIndex(namespace) + VACANCIES, vacancies);
-            Axis.computeAxis(vectors, dimension, getAxis(namespace));
+            Axis.computeAxis(
+                    vectors.longStream().map(record -> decoder.findFloats(record, 0)), dimension, getAxis(namespace));
         }
     }
 

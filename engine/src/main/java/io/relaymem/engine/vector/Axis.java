@@ -3,7 +3,7 @@ package io.relaymem.engine.vector;
 import static io.relaymem.engine.offheap.NativeMemory.copyFloats;
 import static io.relaymem.engine.offheap.NativeMemory.putInt;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.LongStream;
 
 /** Chooses the vector along which a namespace's vectors are projected. Any non-zero vector gives exact results. */
 public final class Axis {
@@ -12,16 +12,16 @@ public final class Axis {
     private Axis() {}
 
     /** Stores the mean direction of some float32 vectors, which leaves the smallest residuals, at {@code axisAddress}. */
-    public static void computeAxis(LongArrayList vectorAddresses, int dimension, long axisAddress) {
+    public static void computeAxis(LongStream vectorAddresses, int dimension, long axisAddress) {
         float[] vector = new float[dimension];
         float[] sum = new float[dimension];
-        for (int v = 0; v < vectorAddresses.size(); v++) {
-            copyFloats(vectorAddresses.getLong(v), vector);
+        vectorAddresses.forEach(address -> {
+            copyFloats(address, vector);
             double factor = 1 / Math.sqrt(computeSquaredNorm(vector));
             for (int i = 0; i < dimension; i++) {
                 sum[i] += (float) (vector[i] * factor);
             }
-        }
+        });
         if (computeSquaredNorm(sum) < MIN_SQUARED_NORM) {
             sum[0] = 1;
         }

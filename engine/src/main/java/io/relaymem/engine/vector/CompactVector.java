@@ -123,9 +123,15 @@ public final class CompactVector {
     /** Rounds down, so that the largest component always gets {@link #MAX_CODE} and never overflows. */
     private static float computeInt8Scale(float maxMagnitude) {
         float scale = maxMagnitude == 0 ? 1 : maxMagnitude / MAX_CODE;
-        return scale < Float.MIN_NORMAL
-                ? Math.max(scale, Float.MIN_VALUE)
-                : Float.intBitsToFloat(Float.floatToRawIntBits(scale) & SCALE_MASK);
+        if (scale >= Float.MIN_NORMAL) {
+            return Float.intBitsToFloat(Float.floatToRawIntBits(scale) & SCALE_MASK);
+        }
+        // A subnormal scale has too few bits to round down. With a power of two, a second encoding changes nothing.
+        float power = Float.MIN_VALUE;
+        while (power * MAX_CODE < maxMagnitude) {
+            power *= 2;
+        }
+        return power;
     }
 
     private static double encodeFloat16(float[] vector, ByteBuffer output) {
