@@ -1,5 +1,6 @@
 package io.relaymem.engine;
 
+import static io.relaymem.engine.EngineDriver.waitUntil;
 import static io.relaymem.engine.Requests.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,8 +14,6 @@ import io.relaymem.engine.vector.VectorType;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -149,13 +148,6 @@ final class ApproximateSearchTest {
         driver.engine.close();
 
         waitUntil(() -> indexes.getByteCount() == 0);
-    }
-
-    private static void waitUntil(BooleanSupplier condition) {
-        while (!condition.getAsBoolean()) {
-            assertThat(Thread.interrupted()).as("timeout").isFalse();
-            LockSupport.parkNanos(1_000_000);
-        }
     }
 
     private void buildIndex() {

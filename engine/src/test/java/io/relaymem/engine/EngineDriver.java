@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Plays the log's role for one engine: it assigns indexes and timestamps. */
 final class EngineDriver implements AutoCloseable {
@@ -25,6 +27,14 @@ final class EngineDriver implements AutoCloseable {
 
     static EngineOptions createOptions(int dimension) {
         return EngineOptions.of(dimension, 1L << 40).withHashSeed(1);
+    }
+
+    /** The test's timeout ends the wait. */
+    static void waitUntil(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            assertThat(Thread.interrupted()).as("timeout").isFalse();
+            LockSupport.parkNanos(1_000_000);
+        }
     }
 
     long getNextIndex() {

@@ -1,12 +1,15 @@
 package io.relaymem.engine;
 
+import static io.relaymem.engine.EngineDriver.waitUntil;
 import static io.relaymem.engine.Requests.createRemember;
 import static io.relaymem.engine.Requests.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.RequestException;
 import io.relaymem.engine.query.SharedWork;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,6 +38,9 @@ final class KeywordSearchTest {
             What happened to order ORD-48213? | Order ORD-48213 is waiting at customs | Order ORD-51877 was cancelled
             ord48213 | (ORD_48213) | ORD-48214
             2024-03-05 | Due 2024-03-05T10:30:00Z | Due 2024-05-03
+            1200.50 | Paid $1,200.50 | Paid $1,300.50
+            1,200,000 | 1200000 users | 1300000 users
+            200 | Ports 100,200 | Ports 100,300
             v2.10 | Runs v2.10 | Runs v10.2
             ann@example.com | Mail ann@example.com. | Mail ann@com.example
             allergy | The user's allergies | The user's car
@@ -136,19 +143,35 @@ final class KeywordSearchTest {
     }
 
     @Test
-    void searchThatTimesOutKeepsWhatItHasIndexed() {
-        storeNumberedMemories("n", 50_000, 1);
+    @Timeout(600)
+    void indexingContinuesAfterTheSearchHasTimedOut() {
+        storeNumberedMemories("other", 1, 1);
+        searchText("other", "0");
+        storeNumberedMemories("n", 50_000, 0);
         RecallRequest search = createSearch("n", "17", new float[0]);
-        long previousBytes = getOffHeapBytes();
+        long unindexedBytes = getOffHeapBytes();
 
-        for (int attempt = 0; attempt < 2; attempt++) {
-            assertThatThrownBy(() -> driver.engine.recall(search, createSinkWithCheckLimit(1)))
-                    .hasMessage("timeout");
-            assertThat(getOffHeapBytes()).isGreaterThan(previousBytes);
-            previousBytes = getOffHeapBytes();
-        }
+        assertThatThrownBy(() -> driver.engine.recall(search, createExpiredSink()))
+                .hasMessageMatching("this node is building the namespace's keyword index, which is \\d+% complete");
+        waitUntil(() -> !driver.engine.getState().getKeywordIndexes().isIndexing());
+        long builtBytes = getOffHeapBytes() - unindexedBytes;
 
         assertThat(driver.recall(search).getIds()).containsExactly("m17");
+        assertThat(builtBytes).isGreaterThan((getOffHeapBytes() - unindexedBytes) * 2 / 3);
+    }
+
+    @Test
+    void concurrentSearchesShareOneBuild() {
+        storeNumberedMemories("n", 60_000, 1);
+
+        List<CompletableFuture<List<String>>> results = IntStream.range(0, 4)
+                .mapToObj(number -> CompletableFuture.supplyAsync(
+                        () -> searchText("n", number + " 59999").getIds(), task -> new Thread(task).start()))
+                .toList();
+
+        for (int number = 0; number < results.size(); number++) {
+            assertThat(results.get(number).join()).containsExactly("m59999", "m" + number);
+        }
     }
 
     @Test
@@ -216,15 +239,11 @@ final class KeywordSearchTest {
         }
     }
 
-    private static RecallSink createSinkWithCheckLimit(int maxCheckCount) {
+    private static RecallSink createExpiredSink() {
         return new RecallResult() {
-            private int checkCount;
-
             @Override
             public void checkDeadline() {
-                if (++checkCount > maxCheckCount) {
-                    throw new IllegalStateException("timeout");
-                }
+                throw new RequestException(ErrorCode.OVERLOADED, "timeout");
             }
         };
     }

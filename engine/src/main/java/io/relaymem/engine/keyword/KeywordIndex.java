@@ -1,9 +1,11 @@
 package io.relaymem.engine.keyword;
 
 import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.MemoryStore;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segments of one namespace. They hold exactly its records up to one version. Searches add the later records, and the
@@ -31,6 +33,7 @@ final class KeywordIndex {
     private long stamp;
 
     private boolean isClosed;
+    private volatile @Nullable KeywordBuild build;
 
     /** Adds the size of its segments to {@code totalBytes}. */
     KeywordIndex(AtomicLong totalBytes) {
@@ -47,6 +50,19 @@ final class KeywordIndex {
         isRecentlyUsed = true;
         contents.segments.forEach(Segment::retain);
         return contents;
+    }
+
+    /** Returns null if the index is closed, since nothing would cancel a new build. */
+    synchronized @Nullable KeywordBuild findOrCreateBuild(MemoryStore memories, long namespace) {
+        if (build == null && !isClosed) {
+            build = new KeywordBuild(memories, namespace);
+        }
+        return build;
+    }
+
+    boolean isBuilding() {
+        KeywordBuild found = build;
+        return found != null && found.isScheduled();
     }
 
     synchronized long getStamp() {
@@ -87,6 +103,9 @@ final class KeywordIndex {
 
     synchronized void close() {
         isClosed = true;
+        if (build != null) {
+            build.cancel();
+        }
         setContents(Contents.EMPTY);
     }
 

@@ -35,6 +35,11 @@ public final class KeywordIndexes implements AutoCloseable {
         return byteCount.get();
     }
 
+    /** Returns whether some index has a running {@link KeywordBuild}. */
+    public boolean isIndexing() {
+        return indexesByNamespace.values().stream().anyMatch(KeywordIndex::isBuilding);
+    }
+
     /** Like the next two methods, this is for the writer. */
     public void removeRecord(long namespace, long record) {
         KeywordIndex index = findIndex(namespace);

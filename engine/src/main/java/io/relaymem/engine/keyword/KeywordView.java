@@ -6,21 +6,23 @@ import static io.relaymem.engine.keyword.SegmentBatches.measureRecord;
 import io.relaymem.engine.keyword.KeywordIndex.Contents;
 import io.relaymem.engine.query.SharedWork;
 import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Pin;
 import io.relaymem.engine.store.VersionIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One search's segments of a namespace's state. It takes those of the {@link KeywordIndex} under the shard's lock, indexes
- * the newer records under a pin, and offers the result to later searches. Searches never wait for each other.
+ * the newer records under a pin, and offers the result to later searches. A {@link KeywordBuild} takes over if they are many.
  */
 public final class KeywordView implements AutoCloseable {
-    /** A view indexes at most this many batches, so that a search that times out loses little. */
+    /** A view indexes at most this many batches, so that it holds the lock and its pin briefly. */
     private static final int MAX_BATCH_COUNT = 8;
 
     /** A segment of words that all differ is about this many times as large as its text. */
@@ -80,32 +82,28 @@ public final class KeywordView implements AutoCloseable {
         return TermHasher.getForCurrentThread().hashQuery(query);
     }
 
-    /** Returns false if so many records are new that this view only advances the index, and the search needs another. */
+    /** Returns false if so many records are new that this view can only advance the index. */
     public boolean isComplete() {
         return isComplete;
     }
 
     /** Runs the merge that is due, and indexes the new records. The caller has the pin and no lock. */
     public void updateSegments(long[] queryTerms, Consumer<SharedWork> workOffer, Runnable deadlineCheck) {
-        if (merge != null) {
-            List<Segment> sources = segments.subList(merge.start(), merge.end());
-            Segment merged = SegmentMerge.mergeSegments(sources, stamp);
-            sources.forEach(Segment::release);
-            sources.clear();
-            if (merged != null) {
-                sources.add(merged);
-            }
+        if (newRecords.isEmpty()) {
+            mergeSegments();
+            return;
         }
-        int firstNewSegment = segments.size();
-        if (publishesNewRecords && !newRecords.isEmpty()) {
-            new SegmentBatches(newRecords, null).buildSegments(workOffer, () -> {}, segments);
-        } else if (!newRecords.isEmpty()) {
-            new SegmentBatches(newRecords, new LongOpenHashSet(queryTerms))
-                    .buildSegments(workOffer, deadlineCheck, segments);
-        }
-        for (int i = firstNewSegment; i < segments.size(); i++) {
-            totalLength += segments.get(i).getLiveLength();
-        }
+        new SegmentBatches(newRecords, publishesNewRecords ? null : new LongOpenHashSet(queryTerms))
+                .buildSegments(
+                        workOffer, this::mergeSegments, publishesNewRecords ? () -> {} : deadlineCheck, segment -> {
+                            segments.add(segment);
+                            totalLength += segment.getLiveLength();
+                        });
+    }
+
+    /** Returns the build for a view that is not complete, or null if the index has been evicted since. Requires the lock. */
+    public @Nullable KeywordBuild findBuild(MemoryStore memories, long namespace) {
+        return Objects.requireNonNull(index).findOrCreateBuild(memories, namespace);
     }
 
     /** Offers the result of {@link #updateSegments} to the index. Requires the shard's lock. */
@@ -128,6 +126,10 @@ public final class KeywordView implements AutoCloseable {
         segments.clear();
     }
 
+    long countDocuments() {
+        return segments.stream().mapToLong(Segment::getDocumentCount).sum();
+    }
+
     List<Segment> getSegments() {
         return segments;
     }
@@ -139,6 +141,18 @@ public final class KeywordView implements AutoCloseable {
     /** Returns the number of terms in all records, including the expired ones. */
     long getTotalLength() {
         return totalLength;
+    }
+
+    private void mergeSegments() {
+        if (merge != null) {
+            List<Segment> sources = segments.subList(merge.start(), merge.end());
+            Segment merged = SegmentMerge.mergeSegments(sources, stamp);
+            sources.forEach(Segment::release);
+            sources.clear();
+            if (merged != null) {
+                sources.add(merged);
+            }
+        }
     }
 
     /** Returns the size of the records that {@code contents} lacks, or any value from {@code maxBytes} on. */

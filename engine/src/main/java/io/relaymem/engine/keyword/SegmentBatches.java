@@ -6,7 +6,6 @@ import io.relaymem.engine.store.MemoryRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
@@ -37,19 +36,24 @@ final class SegmentBatches {
         return RECORD_OVERHEAD_BYTES + MemoryRecord.getTextLength(record);
     }
 
-    /** Appends the segments to {@code target} in order. If {@code deadlineCheck} throws, it appends those that exist, to be released. */
-    void buildSegments(Consumer<SharedWork> workOffer, Runnable deadlineCheck, List<Segment> target) {
+    /** Passes the segments to {@code target} in order. If {@code deadlineCheck} throws, it passes those that exist, to be released. The calling
+     * thread runs {@code otherWork} once, while the helpers already build. */
+    void buildSegments(
+            Consumer<SharedWork> workOffer, Runnable otherWork, Runnable deadlineCheck, Consumer<Segment> target) {
         HelperGroup helpers = new HelperGroup(this::buildUntil);
         try {
             for (Batch batch; (batch = claimBatch()) != null; deadlineCheck.run()) {
                 if (batch.start + batch.records.size() < records.size()) {
                     workOffer.accept(helpers);
                 }
+                if (batch.start == 0) {
+                    otherWork.run();
+                }
                 buildBatch(batch);
             }
         } finally {
             helpers.finishWork();
-            target.addAll(segmentsByStart.values());
+            segmentsByStart.values().forEach(target);
         }
     }
 

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
@@ -39,6 +40,9 @@ public final class WordAnalyzer {
     /** English possessives and contractions. Any other apostrophe separates two parts, as in "l'eau" and "O'Brien". */
     private static final Set<String> APOSTROPHE_SUFFIXES = Set.of("'s", "'t", "'d", "'m", "'re", "'ve", "'ll");
 
+    /** It also gets the terms that it would have without its commas. "100,200" could be a list, so it keeps the others. */
+    private static final Pattern GROUPED_NUMBER = Pattern.compile("[a-z]*[1-9]\\d{0,2}(,\\d{3})++(\\.\\d+)?[a-z]*");
+
     /** The marks of Thai, Lao and kana distinguish words, so they are not removed like accents. */
     private final Normalizer2 folding = new FilteredNormalizer2(
             ICUFoldingFilter.NORMALIZER, new UnicodeSet("[^\\u0e00-\\u0eff\\u3040-\\u30ff]").freeze());
@@ -67,6 +71,10 @@ public final class WordAnalyzer {
                 String written = token.toString();
                 String folded = folding.normalize(written);
                 splitToken(folded, terms);
+                if (folded.indexOf(',') > 0 && GROUPED_NUMBER.matcher(folded).matches()) {
+                    previousPart = null;
+                    splitToken(folded.replace(",", ""), terms);
+                }
                 if (hasAccent(written) && !folded.equals(written)) {
                     terms.acceptTerm(written, /* isStopWord= */ false);
                 }

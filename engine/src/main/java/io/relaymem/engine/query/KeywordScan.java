@@ -2,6 +2,7 @@ package io.relaymem.engine.query;
 
 import io.relaymem.api.RecallRequest;
 import io.relaymem.engine.keyword.Bm25Ranking;
+import io.relaymem.engine.keyword.KeywordBuild;
 import io.relaymem.engine.keyword.KeywordView;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Namespace;
@@ -31,6 +32,7 @@ public final class KeywordScan implements Scan {
     private final TopRecords fusedRecords = new TopRecords();
     private LongArrayList results = new LongArrayList();
     private @Nullable KeywordView view;
+    private @Nullable KeywordBuild build;
     private @Nullable NarrowedRecords narrowed;
     private long expiryTimeMs;
     private int memoryCount;
@@ -79,6 +81,8 @@ public final class KeywordScan implements Scan {
         if (view.isComplete()) {
             narrowed = NarrowedRecords.findOrRequest(
                     memories, namespace, request.tags(), request.filter(), memoryCount / MEMORIES_PER_CANDIDATE);
+        } else {
+            build = view.findBuild(memories, namespace);
         }
         isVectorScanComplete = vectorScan == null || !view.isComplete() || vectorScan.runStep(namespace, index);
         return false;
@@ -86,7 +90,7 @@ public final class KeywordScan implements Scan {
 
     @Override
     public boolean runPinnedStep(Pin pin) {
-        if (!isPublished) {
+        if (!isPublished && !needsRestart()) {
             isPublished = true;
             Objects.requireNonNull(view).publishSegments(pin);
         }
@@ -172,10 +176,13 @@ public final class KeywordScan implements Scan {
 
     private void rankByKeywords(KeywordView keywords) {
         long[] terms = KeywordView.analyzeQuery(Objects.requireNonNull(request.query()), deadlineCheck);
-        keywords.updateSegments(terms, workOffer, deadlineCheck);
         if (!keywords.isComplete()) {
+            if (build != null) {
+                build.helpUntilEnded(workOffer, deadlineCheck);
+            }
             return;
         }
+        keywords.updateSegments(terms, workOffer, deadlineCheck);
         Bm25Ranking.Selection selection = new Bm25Ranking.Selection(
                 vectorScan == null ? request.k() : getFusionDepth(request),
                 vectorScan == null ? scaleMinScore(request.minScore()) : 0,
