@@ -10,7 +10,7 @@ from ._background_loop import BackgroundLoop
 from ._fork import register_fork_reset
 from ._multiplexer import Multiplexer
 from ._node import AttemptError
-from ._plans import Plan, Request, T
+from ._plans import Plan, PrefetchingStep, Request, T
 from ._probed_recall import execute_probed_recall
 from ._retries import Call, RetryLoop
 from ._routing import Topology
@@ -69,7 +69,22 @@ class Executor:
                 requests = plan.send(replies)
             except StopIteration as stop:
                 return stop.value  # type: ignore[no-any-return]
-            replies = await self._execute_requests_async(requests, topology, getattr(requests, "prefetch", None))
+            if len(requests) != 1 or isinstance(requests, PrefetchingStep):
+                replies = await self._execute_requests_async(requests, topology, getattr(requests, "prefetch", None))
+                continue
+            # Most single requests succeed at once, and need no `RetryLoop`. See journal/python-asyncio.md.
+            call = Call(requests[0], topology, uses_probes=False)
+            call.select_node()
+            deadline = time.monotonic() + self._timeout_s
+            try:
+                await self._get_multiplexer(topology).submit_attempts([call], deadline).future
+            finally:
+                call.node.active_calls.discard(call)
+            if isinstance(call.outcome, AttemptError):
+                await self._retry_call(call, topology, deadline)
+            else:
+                call.record_success()
+            replies = [call.outcome]
 
     def close(self) -> None:
         multiplexers, self._multiplexers = self._multiplexers, {}
@@ -87,7 +102,7 @@ class Executor:
         return [self._execute_request(request, topology) for request in requests]
 
     def _execute_request(self, request: Request, topology: Topology) -> Any:
-        retries = RetryLoop([request], topology, self._timeout_s, uses_probes=self._uses_probes)
+        retries = RetryLoop([Call(request, topology, uses_probes=self._uses_probes)], self._timeout_s)
         context_token = request_deadline.set(retries.deadline)
         try:
             while calls := retries.start_round():
@@ -102,12 +117,21 @@ class Executor:
     async def _execute_requests_async(
         self, requests: list[Request], topology: Topology, prefetch: Callable[[], None] | None = None
     ) -> list[Any]:
-        retries = RetryLoop(requests, topology, self._timeout_s, uses_probes=False)
-        loop = asyncio.get_running_loop()
+        retries = RetryLoop([Call(request, topology, uses_probes=False) for request in requests], self._timeout_s)
+        await self._run_rounds(retries, topology, prefetch)
+        return retries.list_results()
+
+    async def _retry_call(self, call: Call, topology: Topology, deadline: float) -> None:
+        retries = RetryLoop([call], self._timeout_s)
+        retries.deadline = deadline
+        if backoff_s := retries.finish_round():
+            await asyncio.sleep(backoff_s)
+        await self._run_rounds(retries, topology, prefetch=None)
+
+    async def _run_rounds(self, retries: RetryLoop, topology: Topology, prefetch: Callable[[], None] | None) -> None:
         try:
             while calls := retries.start_round():
-                multiplexer = self._multiplexers.get(loop) or self._create_multiplexer(loop, topology)
-                group = multiplexer.submit_attempts(calls, retries.deadline)
+                group = self._get_multiplexer(topology).submit_attempts(calls, retries.deadline)
                 if prefetch is not None:
                     await _prefetch_during_attempts(prefetch, group)
                     retries.deadline, prefetch = group.deadline, None
@@ -116,9 +140,11 @@ class Executor:
                     await asyncio.sleep(backoff_s)
         finally:
             retries.release_nodes()
-        return retries.list_results()
 
-    def _create_multiplexer(self, loop: asyncio.AbstractEventLoop, topology: Topology) -> Multiplexer:
+    def _get_multiplexer(self, topology: Topology) -> Multiplexer:
+        loop = asyncio.get_running_loop()
+        if multiplexer := self._multiplexers.get(loop):
+            return multiplexer
         for old_loop in list(self._multiplexers):
             if old_loop.is_closed():
                 self._multiplexers.pop(old_loop, None)

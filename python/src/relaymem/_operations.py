@@ -222,7 +222,11 @@ def _write_change(namespace: str, change: Change, request_id: str | None) -> Pla
 
 
 def _send_write(request: Request) -> Plan[WriteResult]:
-    return WriteResult(*(yield from send_request(request)))
+    # This inlines `send_request`, to allocate one generator less for each write.
+    [reply] = yield [request]
+    if isinstance(reply, RequestError):
+        raise reply
+    return WriteResult(*reply)
 
 
 def _send_recall(request: Request) -> Plan[Recall]:

@@ -13,7 +13,7 @@ _JSON_DECODER = json.JSONDecoder()
 
 @dataclass(slots=True)
 class WriteResult:
-    """An acknowledged write. `index` is the new version of the `count` memories that it changed."""
+    """An acknowledged write. `index` is the new version of the `count` memories that it changed, unless refreshed."""
 
     epoch: int
     index: int

@@ -59,6 +59,7 @@ class Call:
         self._slot = key_slot(str(self.arguments[1]).encode(errors="replace")) if len(self.arguments) > 1 else 0
         self.cluster = request.cluster or topology.get_cluster(self._slot)
         self.cluster.budget.record_request()
+        topology.refresher.start_thread()
 
     def select_node(self) -> None:
         """An unconfirmed recall is repeated once on the leader, and then through a barrier."""
@@ -151,11 +152,10 @@ class RetryLoop:
     therefore adds the load of one request to a cluster that fails. Each success restarts `timeout_s`.
     """
 
-    def __init__(self, requests: list[Request], topology: Topology, timeout_s: float, *, uses_probes: bool) -> None:
-        topology.refresher.start_thread()
+    def __init__(self, calls: list[Call], timeout_s: float) -> None:
         self.deadline = time.monotonic() + timeout_s
         self._timeout_s = timeout_s
-        self._calls = self._round = [Call(request, topology, uses_probes=uses_probes) for request in requests]
+        self._calls = self._round = calls
         self._waiting_calls: list[Call] = []
         self._is_retrying = False
 

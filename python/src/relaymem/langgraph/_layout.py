@@ -45,10 +45,10 @@ class Layout:
             name += _RESERVED_CHARACTER.sub(_escape_character, label) + (".}" if depth == self.partition_depth else ".")
         return name
 
-    def decode_name(self, name: str) -> Labels:
-        labels = name[len(self.prefix) + 1 :].replace("}", "").split(".")
-        labels.pop()
-        return tuple(map(unquote, labels) if "%" in name else labels)
+    def decode_names(self, names: Sequence[str]) -> list[Labels]:
+        start_index = len(self.prefix) + 1
+        namespaces = [tuple(name[start_index:].replace("}", "").split(".")[:-1]) for name in names]
+        return [tuple(map(unquote, labels)) for labels in namespaces] if "%" in "".join(names) else namespaces
 
 
 def list_namespaces(layout: Layout, topology: Topology, operation: ListNamespacesOp) -> Plan[list[Labels]]:
@@ -66,9 +66,9 @@ def list_namespaces(layout: Layout, topology: Topology, operation: ListNamespace
     namespaces: dict[Labels, None] = {}
     while len(namespaces) < end_index and (names := (yield from listing.fetch_names())):
         if is_each_name_a_result:
-            namespaces |= dict.fromkeys(map(layout.decode_name, names))
+            namespaces |= dict.fromkeys(layout.decode_names(names))
             continue
-        for labels in map(layout.decode_name, names):
+        for labels in layout.decode_names(names):
             if all(_matches_condition(labels, condition) for condition in conditions):
                 namespaces[labels[: operation.max_depth]] = None
                 if len(namespaces) == end_index:

@@ -34,6 +34,7 @@ _CHUNK_BYTES = 64 << 10
 _MAX_BATCH_LENGTH = 1000
 _MAX_READ_ATTEMPT_COUNT = 100
 _EPOCH = datetime.fromtimestamp(0, UTC)
+_MILLISECOND = timedelta(milliseconds=1)
 
 
 class Record:
@@ -51,13 +52,9 @@ class Record:
         self._ttl_ms: int | None = fields.get("ttl_ms")
         self._record_count: int = fields.get("record_count", 1)
 
-    @property
-    def created_at(self) -> datetime:
-        return _EPOCH + timedelta(milliseconds=self.created_at_ms)
-
-    @property
-    def updated_at(self) -> datetime:
-        return _EPOCH + timedelta(milliseconds=self.updated_at_ms)
+    def compute_times(self) -> tuple[datetime, datetime]:
+        """Return the creation time and the update time."""
+        return _EPOCH + _MILLISECOND * self.created_at_ms, _EPOCH + _MILLISECOND * self.updated_at_ms
 
     @property
     def is_whole_item(self) -> bool:

@@ -25,7 +25,7 @@ from .._client import AsyncClient, Client
 from .._plans import Plan, gather_plans
 from ._conditions import matches_conditions, parse_conditions
 from ._layout import Layout, list_namespaces
-from ._records import Record, get_item, put_item, refresh_ttls
+from ._records import get_item, put_item, refresh_ttls
 from ._search import ItemSearch
 
 
@@ -121,7 +121,14 @@ class RelaymemStore(BaseStore):
             return None
         if operation.refresh_ttl:
             yield from refresh_ttls([record])
-        return Item(**_get_item_fields(record), namespace=operation.namespace)
+        created_at, updated_at = record.compute_times()
+        return Item(
+            namespace=operation.namespace,
+            key=record.key,
+            value=record.value or {},
+            created_at=created_at,
+            updated_at=updated_at,
+        )
 
     def _plan_search(self, operation: SearchOp, vector: Vector | None) -> Plan[list[SearchItem]]:
         labels, conditions = operation.namespace_prefix, parse_conditions(operation.filter)
@@ -136,15 +143,12 @@ class RelaymemStore(BaseStore):
             records = [record for record in loaded if record and matches_conditions(record.value, conditions)]
         if operation.refresh_ttl:
             yield from refresh_ttls(records)
+        namespaces = self._layout.decode_names([record.name for record in records])
         return [
-            SearchItem(self._layout.decode_name(record.name), **_get_item_fields(record), score=record.score)
-            for record in records
+            SearchItem(namespace, record.key, record.value or {}, *record.compute_times(), record.score)
+            for namespace, record in zip(namespaces, records, strict=True)
         ]
 
 
 def _select_last_puts(operations: list[Op]) -> Iterable[PutOp]:
     return {(tuple(put.namespace), put.key): put for put in operations if isinstance(put, PutOp)}.values()
-
-
-def _get_item_fields(record: Record) -> dict[str, Any]:
-    return {"key": record.key, "value": record.value, "created_at": record.created_at, "updated_at": record.updated_at}
