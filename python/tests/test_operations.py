@@ -23,6 +23,7 @@ from relaymem import (
     _node,
     generate_request_id,
 )
+from relaymem._operations import search, search_many
 from scripted_cluster import wait_until
 
 
@@ -294,6 +295,17 @@ def test_refresh_sets_the_ttl_and_keeps_the_version(client, namespace):
 
     assert (second.text, second.version, second.updated_at_ms) == ("kept", version, 10**12)
     assert second.expires_at_ms - first.expires_at_ms > 299_000
+
+
+def test_search_that_is_not_exact_sends_the_flag_and_finds_an_equal_vector(client, namespace):
+    vectors = [[1.0] + [0.0] * 63, [0.0] * 63 + [1.0]]
+    client.write_batch(namespace, [Remember(f"m{n}", "", vector=vector) for n, vector in enumerate(vectors)])
+
+    assert list_ids(client.search(namespace, vectors[1], k=1, exact=False)) == ["m1"]
+    assert list(map(list_ids, client.search_many([(namespace, vectors[0])], k=1, exact=False))) == [["m0"]]
+    for exact in True, False:
+        plans = search(namespace, vectors[0], exact=exact), search_many([(namespace, vectors[0])], exact=exact)
+        assert ["APPROXIMATE" in next(plan)[0].arguments for plan in plans] == [not exact] * 2
 
 
 def test_prefix_recalls_merge_the_namespaces_of_all_clusters(client, address, namespace):

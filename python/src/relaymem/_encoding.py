@@ -104,6 +104,8 @@ def _append_options(arguments: Arguments, fields: Mapping[str, Any]) -> Argument
                     arguments += "TAG", tag
             elif name == "with_all_fields" and value:
                 arguments.append("FULL")
+            elif name == "exact" and not value:
+                arguments.append("APPROXIMATE")
     except _ENCODING_ERRORS as error:
         raise _create_field_error(name, error) from error
     return arguments

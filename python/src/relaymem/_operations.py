@@ -161,6 +161,7 @@ def search(
     vector: Vector | None = None,
     *,
     query: str | None = None,
+    exact: bool = True,
     k: int = 10,
     tags: Tags | None = None,
     where: Filter | None = None,
@@ -171,12 +172,14 @@ def search(
     """Return the exact `k` best of the memories that have all `tags` and match `where`.
 
     They are ranked by cosine similarity to `vector`, by the keywords of `query`, or by the fusion of both.
+    With `exact=False`, a search by vector is faster in a large namespace, and may miss some of the nearest.
     """
     if isinstance(vector, str):
         raise RequestError(ErrorCode.INVALID_ARGUMENT, "vector cannot be encoded: expected a list, got str; use query=")
     options = encode_options(
         vector=vector,
         query=query,
+        exact=exact,
         k=k,
         tags=tags,
         where=where,
@@ -200,6 +203,7 @@ def count_memories(
 def search_many(
     searches: Iterable[tuple[str, Vector | str]],
     *,
+    exact: bool = True,
     k: int = 10,
     tags: Tags | None = None,
     where: Filter | None = None,
@@ -207,7 +211,9 @@ def search_many(
     with_all_fields: bool = False,
 ) -> Plan[list[Recall]]:
     """Pipeline a `search` for each pair of a namespace and a vector or a query, and return the results in order."""
-    options = encode_options(k=k, tags=tags, where=where, min_score=min_score, with_all_fields=with_all_fields)
+    options = encode_options(
+        exact=exact, k=k, tags=tags, where=where, min_score=min_score, with_all_fields=with_all_fields
+    )
     requests = (Request(["MEM.SEARCH", namespace, *_encode_target(target), *options]) for namespace, target in searches)
     return send_requests(requests, decode_recall)
 
