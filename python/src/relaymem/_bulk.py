@@ -16,6 +16,9 @@ from ._results import WriteResult
 _MAX_COLLECTION_TIME_S = 1.0
 """The request ids of a slow iterable would otherwise grow too old for the cluster."""
 
+_ID_SUFFIXES = [f"{index:03x}" for index in range(MAX_STEP_SIZE)]
+"""The request ids of a step are one UUIDv7 with a counter in its last three digits, which leaves 62 random bits."""
+
 
 class BulkWriteError(RequestError):
     """The first failure of `write_many`.
@@ -57,7 +60,7 @@ def write_many(changes: Iterable[tuple[str, Change]]) -> Plan[list[WriteResult]]
 def _split_changes(changes: Iterable[tuple[str, Change]]) -> Iterator[list[Request] | RequestError]:
     """The requests of a step are concurrent, so a step changes each memory once. An encoding error is the last item."""
     requests: dict[tuple[str, str], Request] = {}
-    end_time = math.inf
+    end_time, id_prefix = math.inf, ""
     for namespace, change in changes:
         key = str(namespace), str(change.id)
         if key in requests or len(requests) == MAX_STEP_SIZE or time.monotonic() > end_time:
@@ -65,7 +68,8 @@ def _split_changes(changes: Iterable[tuple[str, Change]]) -> Iterator[list[Reque
             requests = {}
         if not requests:
             end_time = time.monotonic() + _MAX_COLLECTION_TIME_S
-        request_id = generate_request_id()
+            id_prefix = generate_request_id()[:-3]
+        request_id = id_prefix + _ID_SUFFIXES[len(requests)]
         try:
             requests[key] = Request(convert_arguments(encode_change(namespace, request_id, change)), request_id)
         except RequestError as error:

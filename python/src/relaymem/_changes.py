@@ -21,7 +21,7 @@ _REFUSED_TYPES: dict[str, tuple[type, ...]] = {
 }
 """Iterating over these yields bytes, characters, keys or an arbitrary order instead of the field's elements."""
 
-_SCALAR_TYPES = (str, int, float)
+_SCALAR_TYPES = frozenset({str, int, float, bool, type(None)})
 
 
 class _Content:
@@ -43,8 +43,10 @@ class _Content:
                     fields[name] = list(value)
         for name in "metadata", "metadata_patch":
             if fields.get(name) is not None:
-                with suppress(RecursionError):
+                try:  # noqa: SIM105 - `suppress` takes as long as the copy.
                     fields[name] = _copy_json(fields[name])
+                except RecursionError:
+                    pass
 
 
 @dataclass(frozen=True)
@@ -120,7 +122,9 @@ def list_tags(tags: Tags) -> list[str]:
 
 
 def _copy_json(value: object) -> object:
-    if isinstance(value, _SCALAR_TYPES):
+    if type(value) is dict and _SCALAR_TYPES.issuperset(map(type, value.values())):
+        return value.copy()
+    if type(value) in _SCALAR_TYPES:
         return value
     if type(value) is dict or isinstance(value, Mapping):
         return {key: _copy_json(member) for key, member in value.items()}
