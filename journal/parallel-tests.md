@@ -48,3 +48,33 @@ of requests, and `chaos`, whose late replies were blamed on cold nodes. They wer
 
 A third run (12:33) failed `PlainDriverTest.followsRedirectsAndAvoidsAStoppedNode`, which had not changed: all four tries of one write timed out, in 906 ms. It was not reproduced. Two causes in its mocks are possible, and both are removed:
 their virtual threads could wait for a carrier, and the stopped node had a thread in `accept` that could still take a connection. The assertions and timeouts are the same.
+
+## Cheaper starts of nodes
+
+`cli` had 70% of the forks' time, and its tests take about as long as their nodes' starts. CPU seconds of one node, 2 s after `cluster up` of three on 2 vCPUs, one run each:
+
+| Variant | s | Note |
+|---|---|---|
+| As before | 6.8 | C1 1.6, the main thread 1.5, C2 0.8 |
+| `-XX:TieredStopAtLevel=1` | 7.1 | **Wrong guess.** The warm-up's searches take what C2 saves. |
+| No bytecode verification | 6.9 | |
+| The class archive | 5.8 | |
+| A short warm-up: one pipeline of requests, no engine warm-up, no initialization of all classes | 4.1 | |
+| Both | 2.6 | |
+
+Only 27 classes without a recorded load or a time bound have the short warm-up (48a99f67). It is not the default of tests, because a [cold node](cold-start.md) can miss the 2 s bound on replies.
+
+**Rejected on paper:** `RELAYMEM_NODE_CLASS_PATH_PREFIX` for the archive. The release's launcher reads that variable too, so the upgrade tests' released nodes would silently have run this build's classes.
+The runner instead puts the jar first on the class path of `cli`'s tests, which only this build's nodes inherit.
+
+| CPU seconds of a class with its nodes, on a busy machine | Before | After |
+|---|---|---|
+| `MovedVolumeTest`, both changes | 250 | 100 |
+| `RestoreCommandTest`, both changes | 149 | 71 |
+| `MigrateCommandTest`, the archive only | 113 | 100 |
+
+Before the tests, the two installations now run beside the jars' build, and the distribution and the archive beside the tests' compilation. The release is built beside the 10,000 seeds;
+earlier, the forks of the upgrade tests waited for one of them to build it on three CPUs. Neither gain was timed by itself.
+
+`NodeTest.assertForwardsRespOnRequest` and `RaftUpgradeTest` were read for a dependence on scheduling, and left unchanged. The first fails if a node pauses beyond the request timeout during its one pipeline; repeating that pipeline
+would hide intermittent refusals. The second passed in ten whole runs, and waits only for conditions, within the promises' 2 s and the clients' 10 s.

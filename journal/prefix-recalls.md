@@ -53,8 +53,13 @@ Base64 vectors cut the Python client's CPU for a batch of 1,000 memories of 64 d
   and the store 3.68, 3.02 and 5.23: 1.3 to 1.4 times as long, instead of 1.6 to 1.8. The store's client uses about 0.2 ms more CPU for a write; the rest was not traced.
 - A listing descends all 128 trees on a worker, which takes 0.37 ms for a prefix that no name has, and the client decodes the labels.
 
-## A TTL refresh that keeps the version was not built
+With equal warm-ups and 193368ab, the same four were slower: 2.52 against 1.50 ms, 1.80 against 1.09, 2.98 against 2.05, and the listing 1.46 against 1.17. In a run before that commit, the newest of one user
+(0.98 against 0.88) and the search of 1,000 namespaces (7.46 against 7.22) were too; both are ties. The client has a fifth to a quarter of each write's time, less than the gap, so no change to it can close that.
+A cluster has at least three nodes, so no comparison without replicas is possible.
 
+## A TTL refresh in place was not built
+
+[A later design](ttl-refresh.md) keeps the version in another way.
 Deltas of snapshots and the copies of moving slots find changed records by their version, a pin retains records by it, and the version index only appends. A refresh in place would need a log of its own in each,
 and the expiry of its old copy must not win during a load. A refresh that also returned the memory would save the store one read, of 0.26 ms with 11 vCPUs. Ordering by time gives the store the right order without it; a tag still holds the put's version for ties.
 

@@ -80,3 +80,22 @@ The client does not measure which nodes are near; it needs `zone`. `AsyncClient`
 
 A later attempt at single writes found no hot spot: the largest function has 5% of the profile. Caching each namespace's slot, and removing one generator and two comprehensions, gave medians of 37.8, 37.7 and 35.4 µs of CPU
 against 41.4, 40.6 and 36.4 in alternating runs, which is within their spread, and was dropped. At 2966185d `remember` in 256 tasks had 73% of the raw pipeline at 64 dimensions, and `write_many` 113%.
+
+## Reaching 80% on small writes
+
+With faster nodes, the raw pipeline reached 44,000 to 56,000 writes/s at 64 dimensions, and `write_many` too fell to 73 to 80% of it. Both clients' variants are bound by Python.
+**Wrong guess** of the earlier attempt: that the profile shows the whole cost. Timing `gc.callbacks` showed 4.7 of 39 µs in the collector, which traverses every object of each request in flight.
+
+| Change | Gain by itself |
+|---|---|
+| A single request makes its first attempt without a `RetryLoop`, a second coroutine or a nested generator (193368ab) | 41.7, 37.4 and 38.1 µs became 33.4, 34.6 and 33.2 in alternating runs; the collector's share 3.0 instead of 4.8 |
+| Flat metadata is copied by `dict.copy`, without `suppress` (a6ba9b68) | A `Remember` takes 1.8 µs instead of 2.8 |
+| One UUID for each step of `write_many`, with a counter (a6ba9b68) | Saves a call of 1.2 µs |
+| Sending past the connection's queue while that is empty | 31.1 and 32.5 µs against 35.2 and 30.0; dropped |
+
+| Share of the raw pipeline, medians of 5 or 11 runs | Before | 193368ab | a6ba9b68 |
+|---|---|---|---|
+| `write_many` | 73, 74, 76, 80% | 89, 70, 76, 75% | 87, 99, 96% |
+| `remember` in 256 tasks | 72, 67, 70, 68% | 80, 73, 80, 72% | 82, 81, 86% |
+
+The last two columns run the same code for `remember`, so its share is about 80%, and the rest is this machine's noise. The profile is flat; a task, a future and the routing are what the raw pipeline does not pay.
