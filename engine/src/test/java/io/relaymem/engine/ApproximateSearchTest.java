@@ -140,6 +140,27 @@ final class ApproximateSearchTest {
     }
 
     @Test
+    void omitsExpiredMemoriesAndFreesTheIndexOfAnExpiredNamespace() {
+        applyBatches(0, ID_COUNT, number -> createRemember(number, createVector(), number % 2 == 0 ? 10_000 : 20_000));
+        driver.recall(createSearch(createVector(), K, null));
+        waitUntil(() -> !indexes.isIndexing());
+        driver.nowMs += 10_000;
+        driver.expireDueSlots();
+        assertThat(measureRecall(null)).isGreaterThan(0.95);
+
+        // Half of the entries are then stale, so the search starts a build.
+        applyBatches(0, ID_COUNT, number -> createRemember(number, createVector(), 10_000));
+        driver.recall(createSearch(createVector(), K, null));
+        driver.nowMs += 10_000;
+        driver.expireDueSlots();
+
+        waitUntil(() -> {
+            driver.reclaimAll();
+            return indexes.getByteCount() == 0;
+        });
+    }
+
+    @Test
     void closingTheEngineEndsABuild() {
         applyBatches(0, ID_COUNT, this::createRemember);
         driver.recall(createSearch(createVector(), K, null));
@@ -224,13 +245,17 @@ final class ApproximateSearchTest {
     }
 
     private static Operation createRemember(int number, float[] vector) {
+        return createRemember(number, vector, Operation.NO_TTL);
+    }
+
+    private static Operation createRemember(int number, float[] vector, long ttlMs) {
         return new Operation.Remember(
                 toBytes("m" + number),
                 new byte[0],
                 Requests.toTags("t" + number % 4),
                 vector,
                 toBytes("{\"n\":" + number + "}"),
-                Operation.NO_TTL,
+                ttlMs,
                 Operation.ANY_VERSION);
     }
 

@@ -3,6 +3,7 @@ package io.relaymem.engine.store;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Builds an index of one namespace in steps, on threads that serve no request. A search schedules it, and it continues after that
@@ -13,6 +14,8 @@ public abstract class BackgroundTask {
     private static final ExecutorService EXECUTOR = Executors.newFixedThreadPool(
             Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
             Thread.ofPlatform().name("indexer-", 0).daemon().factory());
+
+    private static final long INCOMPLETE_WRITE_WAIT_NANOS = 1_000_000;
 
     private final MemoryStore memories;
     private final long namespace;
@@ -68,23 +71,25 @@ public abstract class BackgroundTask {
     }
 
     private boolean pinAndRunStep() {
-        Pin pin;
+        Pin pin = null;
         shard.lockRead();
         try {
             if (isCancelled || memories.isClosed()) {
                 return false;
             }
-            if (shard.isIncomplete(namespace)) {
-                // The records of the write's version are not all there yet.
-                return true;
+            if (!shard.isIncomplete(namespace)) {
+                if (!prepareStep(namespace)) {
+                    return false;
+                }
+                long newestRecord = VersionIndex.getRecord(namespace, VersionIndex.getLastPosition(namespace));
+                pin = memories.pinNamespace(namespace, MemoryRecord.getVersion(newestRecord));
             }
-            if (!prepareStep(namespace)) {
-                return false;
-            }
-            long newestRecord = VersionIndex.getRecord(namespace, VersionIndex.getLastPosition(namespace));
-            pin = memories.pinNamespace(namespace, MemoryRecord.getVersion(newestRecord));
         } finally {
             shard.unlockRead();
+        }
+        if (pin == null) {
+            LockSupport.parkNanos(INCOMPLETE_WRITE_WAIT_NANOS);
+            return true;
         }
         try {
             runStep(pin);
