@@ -171,7 +171,7 @@ public final class MemoryEngine implements AutoCloseable {
 
     /**
      * Estimates from the applied state how many stored bytes the updates in {@code command} rewrite, and adds an equivalent of the
-     * disk reads for its request id. It takes no lock.
+     * disk reads for its request id. It waits for no lock.
      */
     public long estimateRewrittenBytes(byte[] command) {
         long updateCount = Command.countUpdates(command);
@@ -179,10 +179,11 @@ public final class MemoryEngine implements AutoCloseable {
         if (updateCount == 0 && hasRequestTime) {
             return 0;
         }
-        int slot = Command.readSlot(new UnsafeBuffer(command));
+        byte[] namespace = Command.readNamespace(new UnsafeBuffer(command));
+        int slot = HashSlots.computeSlot(namespace);
         int partition = EngineState.getPartition(slot);
         RunSet runs = getState().getRequestIds().getArchive(partition).getRuns();
-        return updateCount * getState().getStores().get(partition).getMaxRecordBytes(slot)
+        return updateCount * getState().getStores().get(partition).estimateMaxRecordBytes(slot, namespace, updateCount)
                 + (hasRequestTime ? 0 : runs.getRuns().size() * BYTES_PER_DISK_READ);
     }
 

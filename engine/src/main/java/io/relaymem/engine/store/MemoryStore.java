@@ -24,6 +24,9 @@ public final class MemoryStore {
     /** A check of the deletion logs' size reads all partitions, so it follows only this much growth. */
     private static final int DELETION_CHECK_INTERVAL_BYTES = 1 << 10;
 
+    /** Rewriting this much takes about 0.5 ms. */
+    private static final int MAX_COARSE_ESTIMATE_BYTES = 1 << 20;
+
     private final EngineState state;
     private final int partition;
 
@@ -78,8 +81,30 @@ public final class MemoryStore {
         this.slotTotals = new SlotTotals(partition);
     }
 
-    /** Returns an upper bound of the logical size of each memory in {@code slot}. Any thread may call this. */
-    public int getMaxRecordBytes(int slot) {
+    /**
+     * Returns an upper bound of the logical size of each memory in a namespace. That of its {@code slot} needs no lock, and suffices
+     * unless {@code recordCount} such memories are large. Any thread may call this.
+     */
+    public long estimateMaxRecordBytes(int slot, byte[] namespaceName, long recordCount) {
+        int slotBytes = getMaxRecordBytes(slot);
+        if (slotBytes * recordCount <= MAX_COARSE_ESTIMATE_BYTES) {
+            return slotBytes;
+        }
+        long nameHash = namespaces.hashName(namespaceName);
+        Shard shard = namespaces.getShardByHash(nameHash);
+        // A batch of updates to large memories can hold the lock for tens of milliseconds.
+        if (!shard.tryLockRead()) {
+            return slotBytes;
+        }
+        try {
+            long namespace = closed ? NULL : namespaces.findNamespace(namespaceName, nameHash);
+            return namespace == NULL ? 0 : Namespace.getMaxRecordBytes(namespace);
+        } finally {
+            shard.unlockRead();
+        }
+    }
+
+    private int getMaxRecordBytes(int slot) {
         return maxRecordBytes.get(slot / EngineState.PARTITION_COUNT);
     }
 

@@ -164,6 +164,11 @@ public final class Namespace {
         putLong(namespace + EXPIRY_HEADER, header);
     }
 
+    /** Returns an upper bound of the logical size of each record. */
+    static long getMaxRecordBytes(long namespace) {
+        return Math.min(getInt(namespace + MAX_RECORD_BYTES), getLogicalBytes(namespace));
+    }
+
     /** Returns whether {@code logicalBytes} exceeds the size of all the namespace's earlier records, and records it. */
     static boolean raiseMaxRecordBytes(long namespace, int logicalBytes) {
         boolean isLargest = logicalBytes > getInt(namespace + MAX_RECORD_BYTES);

@@ -44,7 +44,7 @@ sealed class ShardLock permits Shard {
     }
 
     /** Fails if the writer holds or awaits the lock, or if another reader changes it at the same time. */
-    private boolean tryLockRead() {
+    boolean tryLockRead() {
         int current = state;
         return current >= 0 && STATE.compareAndSet(this, current, current + 1);
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
 import io.relaymem.consensus.log.Layer;
+import io.relaymem.engine.EngineOptions;
+import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.event.SeededRandom;
@@ -11,10 +13,11 @@ import io.relaymem.simulator.model.Requests;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader applies nothing for a while, as when each update rewrites a large memory. */
 class UpdateBacklogTest extends Scenario {
@@ -25,12 +28,21 @@ class UpdateBacklogTest extends Scenario {
     private long initialIndex;
 
     @BeforeEach
-    void stallApplying() {
+    void startCluster() {
+        useSettings(ClusterSettings.DEFAULT.withEngine(EngineOptions.of(ClusterSettings.DIMENSION, 4 << 20)));
         script.getCluster().enableApplyThreads(new SeededRandom(1));
         script.getCluster().getNodes().forEach(node -> node.restartProcess(CrashKind.PROCESS));
         script.enterRaftPhase(A);
-        submitWrite("{large}", Requests.createRemember("m", "x".repeat(LARGE_TEXT_BYTES), Operation.NO_TTL));
         submitWrite("small", Requests.createRemember("m", "x", Operation.NO_TTL));
+        submitWrite("{large}small", Requests.createRemember("m", "x", Operation.NO_TTL));
+    }
+
+    /** Gives each of {@code namespaces} a large memory first. */
+    private void stallApplying(Stream<String> namespaces) {
+        namespaces.forEach(name -> {
+            submitWrite("{large}" + name, Requests.createRemember("m", "x".repeat(LARGE_TEXT_BYTES), Operation.NO_TTL));
+            waitForIndex(writes.getLast());
+        });
         writes.forEach(this::waitForIndex);
         writes.clear();
         script.replicateLogs();
@@ -45,6 +57,7 @@ class UpdateBacklogTest extends Scenario {
 
     @Test
     void busyNamespaceWaitsInOrderWhileOthersOvertakeIt() {
+        stallApplying(Stream.of("busy", "other"));
         for (int count = 0; count < 5; count++) {
             submitUpdates("{large}busy", 1_000);
         }
@@ -59,6 +72,9 @@ class UpdateBacklogTest extends Scenario {
 
     @Test
     void batchesOfManyNamespacesWaitButASmallOneDoesNot() {
+        stallApplying(Stream.concat(
+                IntStream.range(0, 20).mapToObj(count -> "busy" + count),
+                Stream.of("aboveTotal", "last", "other", "aboveReserve")));
         for (int count = 0; count < 20; count++) {
             submitUpdates("{large}busy" + count, 1_000);
         }
@@ -77,6 +93,7 @@ class UpdateBacklogTest extends Scenario {
 
     @Test
     void batchesOnSmallMemoriesDoNotWait() {
+        stallApplying(Stream.of(""));
         for (int count = 0; count < 20; count++) {
             submitUpdates("small", 1_000);
         }
@@ -85,8 +102,8 @@ class UpdateBacklogTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "An update counts as its slot's largest memory", withExceptions = AssertionError.class)
     void batchesOnSmallMemoriesBesideALargeOneDoNotWait() {
+        stallApplying(Stream.of(""));
         for (int count = 0; count < 3; count++) {
             submitUpdates("{large}small", 1_000);
         }
