@@ -45,7 +45,9 @@ final class ApplyProgress {
 
     /** A partition without tasks is at the published index, so no task above that index may finish. */
     boolean canRun(ApplyTask task) {
-        return task.index <= publishedIndex && task.requiredFinishedCount <= finishedCount.get();
+        return task.index <= publishedIndex
+                && task.requiredFinishedCount <= finishedCount.get()
+                && (task.totalCheck == null || task.totalCheck.canRun());
     }
 
     /** Lets the tasks that wait for these run. */

@@ -1,10 +1,12 @@
 package io.relaymem.engine;
 
+import io.relaymem.engine.quota.TotalCheck;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work of one log entry in one partition. The submitting thread creates it, the partition's writer runs it, and the
@@ -26,6 +28,10 @@ abstract class ApplyTask extends TaskQueue.Node {
 
     /** Whether all earlier tasks finish before this one starts, and it finishes before any later one starts. */
     boolean isSerial;
+
+    /** Null unless the task is a write that can change the total of a quota. */
+    @Nullable
+    TotalCheck totalCheck;
 
     /** The changes of the logical bytes, of the excess overhead, and of the numbers of results and fingerprints. */
     long addedBytes;

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every result equals that of applying the entries one by one. Partitions share only the limits of the whole state and
  * the version 2 request ids, so a write that could be refused by the former or change the latter is {@link ApplyTask#isSerial}.
+ * The total of a quota orders only the writes of its prefix.
  */
 final class EntryDispatcher {
     private final Partitions partitions;
@@ -47,6 +48,11 @@ final class EntryDispatcher {
 
     /** The {@link #taskCount} that includes the last serial task. */
     private long serialTaskCount;
+
+    /** The uncollected writes that need the exact total of a quota, and the expiries and moves, which can change any total. */
+    private int pendingTotalCheckCount;
+
+    private int pendingSlotTaskCount;
 
     /** Keeps the JIT compiler from removing the loads of finished tasks. */
     @SuppressWarnings("UnusedVariable")
@@ -101,7 +107,10 @@ final class EntryDispatcher {
         boolean mayChangeVersion2Ids = lastVersion2Index > state.getAppliedIndex() || progress.canVersion2IdsShrink();
         task.isSerial = !isWithinLimits || mayChangeVersion2Ids;
         task.totalCheck = state.getQuotas().reserveGrowth(command);
-        task.isSerial |= task.totalCheck != null;
+        if (task.needsExactTotal()) {
+            pendingTotalCheckCount++;
+            task.isSerial |= pendingSlotTaskCount > 0;
+        }
         addTask(task);
     }
 
@@ -112,7 +121,7 @@ final class EntryDispatcher {
         }
         usage.reserveGrowth(task);
         state.getQuotas().reserveGrowthOfAll(task.getMaxGrowthBytes());
-        addTask(task);
+        addSlotTask(task);
     }
 
     void raiseLatestRequestTime(long timeMs) {
@@ -145,7 +154,8 @@ final class EntryDispatcher {
             requiredIndexes[i] = getLastChangeIndex(ownSlots.getInt(i));
         }
         pendingExpiryCounts[partition]++;
-        addTask(new ApplyTask.Expiry(partition, submittedIndex, timestampMs, ownSlots.toIntArray(), requiredIndexes));
+        addSlotTask(
+                new ApplyTask.Expiry(partition, submittedIndex, timestampMs, ownSlots.toIntArray(), requiredIndexes));
     }
 
     /** Applies an expiry entry without slots on the calling thread. No task is pending. */
@@ -289,6 +299,12 @@ final class EntryDispatcher {
         }
     }
 
+    private void addSlotTask(ApplyTask task) {
+        pendingSlotTaskCount++;
+        task.isSerial = pendingTotalCheckCount > 0;
+        addTask(task);
+    }
+
     private void addTask(ApplyTask task) {
         if (pendingTasks.isEmpty()) {
             sampler.restartFrom(state);
@@ -309,10 +325,13 @@ final class EntryDispatcher {
         pendingBytes -= task.getCommandLength();
         usage.recordFinishedTask(task);
         if (task instanceof WriteTask write) {
+            pendingTotalCheckCount -= write.needsExactTotal() ? 1 : 0;
             write.deliverResult();
         } else if (task instanceof MoveTask move) {
+            pendingSlotTaskCount--;
             move.deliverResult();
         } else if (task instanceof ApplyTask.Expiry) {
+            pendingSlotTaskCount--;
             pendingExpiryCounts[task.partition]--;
         }
     }

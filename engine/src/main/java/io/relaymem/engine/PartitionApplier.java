@@ -247,6 +247,9 @@ final class PartitionApplier {
         recordUsage(task, -1);
         boolean isFinished = task.runStep(state, memories, budgetBytes);
         recordUsage(task, 1);
+        if (isFinished && task.totalCheck != null) {
+            task.totalCheck.finishWrite();
+        }
         if (task.isSerial) {
             progress.setCanVersion2IdsShrink(requestIds.canVersion2IdsShrink(state.getSettings()));
         }

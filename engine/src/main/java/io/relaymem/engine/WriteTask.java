@@ -3,7 +3,6 @@ package io.relaymem.engine;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.quota.Quotas;
-import io.relaymem.engine.quota.TotalCheck;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.EvictionPolicy;
 import io.relaymem.engine.store.FirstResult;
@@ -31,10 +30,6 @@ final class WriteTask extends ApplyTask {
     private static final int MAX_EVICTION_BATCH_COUNT = 512;
 
     final int slot;
-
-    /** Null unless the write could exceed the total of a quota, in which case it is serial. */
-    @Nullable
-    TotalCheck totalCheck;
 
     private final long epoch;
     private final UnsafeBuffer encodedCommand;
@@ -74,6 +69,10 @@ final class WriteTask extends ApplyTask {
     @Override
     boolean canOvertake(int otherSlot) {
         return slot != otherSlot && !isLarge();
+    }
+
+    boolean needsExactTotal() {
+        return totalCheck != null && totalCheck.needsExactSum();
     }
 
     void prefetchCommand(Prefetcher prefetcher) {

@@ -12,6 +12,7 @@ import io.relaymem.engine.store.EngineState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -129,6 +130,35 @@ final class QuotaTest {
         }
 
         assertThat(appliedIndexes).containsExactly(4L, 3L);
+    }
+
+    @Test
+    void writeAtTheTotalWaitsOnlyForItsPrefix() {
+        setQuota("t", null, 100L);
+        List<String> namespaces = List.of("t1", "other", "t2", "last");
+        assertThat(namespaces)
+                .map(name -> EngineState.computePartition(toBytes(name)))
+                .doesNotHaveDuplicates();
+        Map<String, WriteStatus> statuses = new LinkedHashMap<>();
+        for (String name : namespaces) {
+            submitWrite(
+                    driver.engine,
+                    driver.engine.getSubmittedIndex() + 1,
+                    Requests.createWrite(name, "r", createText("m", 50)),
+                    result -> statuses.put(name, WriteStatus.fromCode(result.status())));
+        }
+        driver.engine.pollEntries();
+        // The first write of a second sweeps each partition.
+        for (String name : List.of("last", "last", "t1", "t1", "t2", "t2")) {
+            driver.engine.runApplyStep(EngineState.computePartition(toBytes(name)), 1);
+            driver.engine.pollEntries();
+        }
+
+        assertThat(statuses)
+                .containsExactly(
+                        Map.entry("last", WriteStatus.OK),
+                        Map.entry("t1", WriteStatus.OK),
+                        Map.entry("t2", WriteStatus.TOTAL_QUOTA_EXCEEDED));
     }
 
     /** One engine applies each entry at once. The other interleaves partitions, frees at random, and is restored from snapshots. */

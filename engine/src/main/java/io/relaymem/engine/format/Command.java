@@ -146,12 +146,17 @@ public record Command(
 
     /** Returns whether a mutation of an encoded command has a TTL, or given times, which can include an expiry time. */
     public static boolean hasTtl(byte[] command) {
-        return countMutations(command, Mutation::hasTtlAt) > 0;
+        return countMutations(new UnsafeBuffer(command), Mutation::hasTtlAt) > 0;
     }
 
     /** Returns the number of updates in an encoded command. */
     public static int countUpdates(byte[] command) {
-        return countMutations(command, Mutation::isUpdateAt);
+        return countMutations(new UnsafeBuffer(command), Mutation::isUpdateAt);
+    }
+
+    /** Returns whether an encoded command has a remember or an update. */
+    public static boolean storesContent(UnsafeBuffer input) {
+        return countMutations(input, Mutation::storesContentAt) > 0;
     }
 
     /** Returns the version of an encoded command, or 0 if it is empty. */
@@ -207,14 +212,13 @@ public record Command(
     }
 
     /** Reads only the headers, and accepts a malformed command. */
-    private static int countMutations(byte[] command, Mutation.HeaderPredicate condition) {
-        if (command.length < HEADER_BYTES || command[0] == MOVE_MARKER) {
+    private static int countMutations(UnsafeBuffer input, Mutation.HeaderPredicate condition) {
+        if (input.capacity() < HEADER_BYTES || input.getByte(0) == MOVE_MARKER) {
             return 0;
         }
-        UnsafeBuffer input = new UnsafeBuffer(command);
         int count = 0;
         for (long offset = (long) HEADER_BYTES + input.getChar(NAMESPACE_LENGTH);
-                offset <= command.length - Mutation.HEADER_BYTES;
+                offset <= input.capacity() - Mutation.HEADER_BYTES;
                 offset += Mutation.readEncodedSize(input, (int) offset)) {
             count += condition.test(input, (int) offset) ? 1 : 0;
         }

@@ -85,6 +85,10 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
         return (input.getByte(offset + FLAGS) & (HAS_TTL | HAS_TIMES)) != 0;
     }
 
+    static boolean storesContentAt(UnsafeBuffer input, int offset) {
+        return input.getByte(offset) == Kind.REMEMBER.ordinal() || input.getByte(offset) == Kind.UPDATE.ordinal();
+    }
+
     /** A refresh also copies the stored record. */
     static boolean isUpdateAt(UnsafeBuffer input, int offset) {
         return input.getByte(offset) == Kind.UPDATE.ordinal() || input.getByte(offset) == Kind.REFRESH.ordinal();

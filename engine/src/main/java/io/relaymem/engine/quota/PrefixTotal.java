@@ -1,12 +1,13 @@
 package io.relaymem.engine.quota;
 
 import io.relaymem.engine.store.EngineState;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * The logical bytes of all namespaces with one prefix. Each partition's writer counts its own part.
  *
- * <p>The sum is exact only for a write that runs alone. An upper bound lets all others run in parallel: the last exact sum,
+ * <p>The sum is exact only while no other write of the prefix and no expiry runs. An upper bound lets all others run in parallel: the last exact sum,
  * plus the most that the writes submitted since can add.
  */
 public final class PrefixTotal {
@@ -20,6 +21,12 @@ public final class PrefixTotal {
 
     /** The sum of all reservations. Only the submitting thread uses it. */
     private long reservedBytes;
+
+    /** The number of submitted writes, and that number at the last one that needs the exact sum. Likewise. */
+    private long submittedCount;
+
+    private long checkedCount;
+    private final AtomicLong finishedCount = new AtomicLong();
 
     /** The upper bound, minus {@link #reservedBytes}. */
     private volatile long baseBytes = UNKNOWN_BYTES;
@@ -41,6 +48,24 @@ public final class PrefixTotal {
     long reserveBytes(long maxGrowthBytes) {
         reservedBytes += maxGrowthBytes;
         return baseBytes + reservedBytes;
+    }
+
+    /** Counts a submitted write, and returns the {@link #getFinishedCount} from which it may run. */
+    long addWrite(boolean needsSum) {
+        long requiredCount = needsSum ? submittedCount : checkedCount;
+        submittedCount++;
+        if (needsSum) {
+            checkedCount = submittedCount;
+        }
+        return requiredCount;
+    }
+
+    void finishWrite() {
+        finishedCount.incrementAndGet();
+    }
+
+    long getFinishedCount() {
+        return finishedCount.get();
     }
 
     long getReservedBytes() {

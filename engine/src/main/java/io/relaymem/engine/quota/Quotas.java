@@ -2,7 +2,6 @@ package io.relaymem.engine.quota;
 
 import io.relaymem.engine.WriteStatus;
 import io.relaymem.engine.format.Command;
-import io.relaymem.engine.format.Mutation;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.store.EngineState;
@@ -64,7 +63,7 @@ public final class Quotas implements SummarySection {
         }
     }
 
-    /** Counts a submitted write. Returns null if no total can refuse it, whatever the earlier pending writes do. */
+    /** Counts a submitted write. Returns null if it changes no total. */
     public @Nullable TotalCheck reserveGrowth(UnsafeBuffer encodedCommand) {
         if (!table.hasTotals()) {
             return null;
@@ -74,13 +73,15 @@ public final class Quotas implements SummarySection {
         for (QuotaTable.Row row = table.findLongestPrefix(Command.readNamespace(encodedCommand));
                 row != null;
                 row = row.parent()) {
-            if (row.total() != null
-                    && row.total().reserveBytes(maxGrowthBytes) > row.quota().maxTotalBytes()) {
-                check = check == null ? new TotalCheck() : check;
-                check.addLimit(row.quota(), row.total());
+            if (row.total() != null) {
+                // A forget needs no sum. A long one would delay all other writes of the prefix.
+                boolean needsSum =
+                        row.total().reserveBytes(maxGrowthBytes) > row.quota().maxTotalBytes()
+                                && Command.storesContent(encodedCommand);
+                check = new TotalCheck(row.quota(), row.total(), needsSum, check);
             }
         }
-        return check != null && storesContent(encodedCommand) ? check : null;
+        return check;
     }
 
     /** Counts submitted changes of any namespaces, which no quota refuses. */
@@ -135,15 +136,6 @@ public final class Quotas implements SummarySection {
     private void setTable(QuotaTable changed) {
         table = changed;
         digest = StableHash.HASHER.hashBytesToLong(changed.getEncoded());
-    }
-
-    /** A forget needs no check. If it ran alone, a long one would delay all other writes. */
-    private boolean storesContent(UnsafeBuffer encodedCommand) {
-        Command command = Command.decode(encodedCommand, state.getDimension());
-        return command != null
-                && command.mutations().stream()
-                        .anyMatch(mutation ->
-                                mutation.kind() == Mutation.Kind.REMEMBER || mutation.kind() == Mutation.Kind.UPDATE);
     }
 
     private PrefixTotal countTotal(byte[] prefix) {
