@@ -84,6 +84,9 @@ abstract class ApplyTask extends TaskQueue.Node {
         /** The slots that remain. */
         private int[] slots;
 
+        /** Whether an earlier write, whose memories may expire before this task's timestamp, has not run yet. */
+        boolean isOutOfOrder;
+
         /** For each of the initial {@link #slots}, the index of the last earlier entry that can change it. */
         private final long[] requiredIndexes;
 
@@ -112,7 +115,11 @@ abstract class ApplyTask extends TaskQueue.Node {
 
         @Override
         boolean runStep(EngineState state, MemoryStore memories, int budgetBytes) {
-            memories.getExpirer().expireSlots(timestampMs, slots);
+            if (isOutOfOrder) {
+                memories.getExpirer().expireSlotsOutOfOrder(timestampMs, slots);
+            } else {
+                memories.getExpirer().expireSlots(timestampMs, slots);
+            }
             return true;
         }
     }

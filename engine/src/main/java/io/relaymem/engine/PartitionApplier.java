@@ -6,7 +6,9 @@ import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.RequestIdTable;
 import io.relaymem.engine.store.WritePrefetch;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -35,6 +37,9 @@ final class PartitionApplier {
 
     /** The write that has left {@link #tasks} and needs more steps. Nothing is freed or moved until it is finished. */
     private volatile @Nullable WriteTask longTask;
+
+    /** The later writes of the slot of {@link #longTask} that have left {@link #tasks}. Each becomes the long task in turn. */
+    private final Queue<WriteTask> deferredWrites = new ArrayDeque<>();
 
     /** The expiries in {@link #tasks} that have not tried to overtake the tasks that wait for {@link #longTask}. */
     private final Queue<ApplyTask.Expiry> queuedExpiries = new ConcurrentLinkedQueue<>();
@@ -162,17 +167,12 @@ final class PartitionApplier {
     int runTasks(int budgetBytes, List<ApplyTask> finishedTasks) {
         int previousCount = finishedTasks.size();
         releaseSnapshotPages(partition);
-        WriteTask unfinished = longTask;
-        // A long task leaves the caller's budget to the others.
-        int costBytes = unfinished == null ? 0 : 1;
-        if (unfinished != null) {
-            if (runStep(unfinished, budgetBytes)) {
-                finishedTasks.add(unfinished);
-                longTask = null;
-            }
-            memories.publishChanges();
-        }
+        int costBytes = longTask == null ? 0 : continueLongTask(budgetBytes, finishedTasks);
         for (ApplyTask task; costBytes <= budgetBytes && (task = tasks.peekTask()) != null && canStart(task); ) {
+            costBytes += task.getCostBytes();
+            if (longTask != null && !prepareOvertaking(task)) {
+                continue;
+            }
             freeMemoryForTask(task);
             if (runStep(task, budgetBytes)) {
                 finishedTasks.add(task);
@@ -186,7 +186,6 @@ final class PartitionApplier {
             if (!keepsLockForNextTask(task)) {
                 memories.publishChanges();
             }
-            costBytes += task.getCostBytes();
         }
         memories.publishChanges();
         while (longTask != null && !queuedExpiries.isEmpty() && progress.canRun(queuedExpiries.element())) {
@@ -195,6 +194,40 @@ final class PartitionApplier {
         memories.signalGarbage();
         progress.addFinishedCount(finishedTasks.size() - previousCount);
         return costBytes;
+    }
+
+    /** Runs a step of the long task and, after its last, the deferred writes. Returns the cost. */
+    private int continueLongTask(int budgetBytes, List<ApplyTask> finishedTasks) {
+        // A long task leaves the caller's budget to the others.
+        int costBytes = 1;
+        for (WriteTask task = longTask; task != null && costBytes <= budgetBytes; ) {
+            WriteTask next = null;
+            if (runStep(task, budgetBytes)) {
+                finishedTasks.add(task);
+                next = deferredWrites.poll();
+                longTask = next;
+                costBytes += next == null ? 0 : next.getCostBytes();
+            }
+            memories.publishChanges();
+            task = next;
+        }
+        return costBytes;
+    }
+
+    /** Precedes a task that starts before the long task ends. Returns false if it is deferred instead, and has left the queue. */
+    private boolean prepareOvertaking(ApplyTask task) {
+        if (task instanceof ApplyTask.Expiry expiry) {
+            expiry.isOutOfOrder = true;
+        }
+        if (!(task instanceof WriteTask write) || write.canOvertake(Objects.requireNonNull(longTask).slot)) {
+            return true;
+        }
+        recordUsage(write, -1);
+        write.reserveResult(state);
+        recordUsage(write, 1);
+        deferredWrites.add(write);
+        tasks.removeTask();
+        return false;
     }
 
     /**
@@ -226,7 +259,11 @@ final class PartitionApplier {
 
     private boolean canStart(ApplyTask task) {
         WriteTask unfinished = longTask;
-        return task.isPrepared() && progress.canRun(task) && (unfinished == null || task.canOvertake(unfinished.slot));
+        return task.isPrepared()
+                && progress.canRun(task)
+                && (unfinished == null
+                        || task.canOvertake(unfinished.slot)
+                        || (task instanceof WriteTask write && write.canReserveResult(state)));
     }
 
     private void freeMemoryForTask(ApplyTask task) {

@@ -1,6 +1,7 @@
 package io.relaymem.engine;
 
 import io.relaymem.engine.format.Command;
+import io.relaymem.engine.format.Mutation;
 import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.quota.Quotas;
 import io.relaymem.engine.store.EngineState;
@@ -44,6 +45,10 @@ final class WriteTask extends ApplyTask {
 
     private @Nullable Transaction transaction;
     private boolean hasPreliminaryResult;
+
+    /** Whether {@link #reserveResult} has checked the request id. {@link #result} is then null unless it refused the id. */
+    private boolean isRequestIdChecked;
+
     private WriteStatus status = WriteStatus.OK;
     private @Nullable ApplyResult result;
 
@@ -132,6 +137,34 @@ final class WriteTask extends ApplyTask {
         return true;
     }
 
+    /**
+     * Returns whether {@link #reserveResult} may run. The write must not be a repeat, whose first result may be preliminary,
+     * and the request-id table must keep its result, whatever its namespace holds.
+     */
+    boolean canReserveResult(EngineState state) {
+        Command command = preparedCommand == null ? null : preparedCommand.getCommand();
+        return command != null
+                && !isLarge()
+                && state.getQuotas().isEmpty()
+                && command.mutations().stream().noneMatch(Mutation::hasMetadataPatch)
+                && state.getRequestIds().findResult(command) == null;
+    }
+
+    /** Makes the write's changes to the request ids, which must be in log order. Writes of other slots can then overtake it. */
+    void reserveResult(EngineState state) {
+        Command command = Objects.requireNonNull(preparedCommand).getCommand();
+        result = checkRequestId(state, command);
+        isRequestIdChecked = true;
+        if (result == null) {
+            addPreliminaryResult(state, command);
+        }
+    }
+
+    private void addPreliminaryResult(EngineState state, Command command) {
+        state.getRequestIds().addResult(command, timestampMs, status.getCode(), epoch, index, 0);
+        hasPreliminaryResult = true;
+    }
+
     /** Returns null if another step must follow. */
     private @Nullable ApplyResult applyCommand(
             EngineState state, MemoryStore memories, PreparedCommand prepared, int budgetBytes) {
@@ -141,7 +174,7 @@ final class WriteTask extends ApplyTask {
             if (command.version() != Command.VERSION_2) {
                 memories.getExpirer().expireNamespace(prepared, timestampMs);
             }
-            ApplyResult earlyResult = checkRequestId(state, command);
+            ApplyResult earlyResult = isRequestIdChecked ? result : checkRequestId(state, command);
             if (earlyResult != null) {
                 return earlyResult;
             }
@@ -162,8 +195,7 @@ final class WriteTask extends ApplyTask {
         if (!transaction.runStep(budgetBytes)) {
             if (!isSerial && !hasPreliminaryResult) {
                 // Later writes can now overtake this one, but results must enter the table in log order.
-                state.getRequestIds().addResult(command, timestampMs, status.getCode(), epoch, index, 0);
-                hasPreliminaryResult = true;
+                addPreliminaryResult(state, command);
             }
             return null;
         }

@@ -29,7 +29,9 @@ final class InterleavingTest {
         "3, 30, 8, 12000, false, false",
         "4, 9, 200, 60000, true, false",
         "5, 12, 100, 100000000, false, true",
-        "6, 12, 100, 100000000, true, true"
+        "6, 12, 100, 100000000, true, true",
+        "7, 3, 150, 100000000, false, true",
+        "8, 2, 60, 100000000, false, true"
     })
     void resultsAndDigestsEqualThoseOfSequentialApplying(
             long seed,

@@ -4,7 +4,9 @@ import static io.relaymem.engine.Requests.createRemember;
 import static io.relaymem.engine.Requests.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.HashSlots;
 import io.relaymem.api.Operation;
+import io.relaymem.api.RecallRequest;
 import io.relaymem.api.filter.Filter;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Settings;
@@ -16,9 +18,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The bounds of work and memory. The expected failures are known issues. */
+/** The bounds of work and memory. */
 final class ResourceLimitTest {
     @AutoClose
     private final EngineDriver driver = new EngineDriver(EngineDriver.createOptions(2));
@@ -63,14 +64,28 @@ final class ResourceLimitTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A waiting write blocks its partition's queue", withExceptions = AssertionError.class)
+    void expiryThatOvertakesAWaitingWriteDoesNotHideItsMemory() {
+        String neighbor = findNeighbor();
+        IntStream.range(0, 500)
+                .forEach(number -> driver.applyOperations("large", createRemember("m" + number, "tea", null, "t")));
+        submitWrite("large", new Operation.ForgetMatching(Filter.ALL.withAllTags(Requests.toTags("t"))));
+        submitWrite(
+                "large",
+                new Operation.Remember(toBytes("m"), toBytes("tea"), List.of(), null, null, 1, Operation.ANY_VERSION));
+        driver.engine.submitExpiry(driver.engine.getSubmittedIndex() + 1, driver.nowMs + 10, new int[] {
+            HashSlots.computeSlot(toBytes(neighbor))
+        });
+        for (driver.engine.pollEntries(); driver.engine.getPendingBytes() > 0; driver.engine.pollEntries()) {
+            driver.engine.runApplyStep(0, 1_000);
+        }
+
+        assertThat(driver.recall(new RecallRequest.ListNamespaces(new byte[0], 10, null, 0)).namespaces)
+                .containsExactly("large");
+    }
+
+    @Test
     void otherSlotOvertakesAWriteThatWaitsForAForgetByFilter() {
-        String neighbor = IntStream.range(0, 1_000)
-                .mapToObj(number -> "n" + number)
-                .filter(name ->
-                        EngineState.computePartition(toBytes(name)) == EngineState.computePartition(toBytes("large")))
-                .findFirst()
-                .orElseThrow();
+        String neighbor = findNeighbor();
         IntStream.range(0, 5_000)
                 .forEach(number -> driver.applyOperations("large", createRemember("m" + number, "tea", null, "t")));
         submitWrite("large", new Operation.ForgetMatching(Filter.ALL.withAllTags(Requests.toTags("t"))));
@@ -102,6 +117,16 @@ final class ResourceLimitTest {
             }
         });
         assertThat(stepCount).hasValueLessThan(5);
+    }
+
+    /** Returns a namespace in the partition of the namespace {@code large}. */
+    private static String findNeighbor() {
+        return IntStream.range(0, 1_000)
+                .mapToObj(number -> "n" + number)
+                .filter(name ->
+                        EngineState.computePartition(toBytes(name)) == EngineState.computePartition(toBytes("large")))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void submitWrite(String namespace, Operation... operations) {
