@@ -57,8 +57,8 @@
       from: "Command.computeMaxGrowthBytes(task.getCommandLength()) +"
       to: ""
     - in: engine.UsageBound
-      from: "Overhead.computeMaxGrowthBytes(Command.computeMaxMutationCount(task.getCommandLength())) +"
-      to: ""
+      from: "Overhead.computeMaxGrowthBytes(Command.computeMaxMutationCount(task.getCommandLength()))"
+      to: "0"
 
 - name: serial_write_overtakes
   rule: A write near a limit waits for all earlier tasks
