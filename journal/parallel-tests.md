@@ -78,3 +78,6 @@ earlier, the forks of the upgrade tests waited for one of them to build it on th
 
 `NodeTest.assertForwardsRespOnRequest` and `RaftUpgradeTest` were read for a dependence on scheduling, and left unchanged. The first fails if a node pauses beyond the request timeout during its one pipeline; repeating that pipeline
 would hide intermittent refusals. The second passed in ten whole runs, and waits only for conditions, within the promises' 2 s and the clients' 10 s.
+
+**Tried and dropped:** two JVMs in each fork for the simulator's tests, which have one thread and no time bound. That run used 1,820 CPU seconds, where ten forks had needed about 470 s of three CPUs each,
+so the compilers of the mutants' classes seem to fill the forks already. The machine was too busy to compare elapsed times. Cheaper compilation in `MutationTest` is the next thing to try.
