@@ -10,17 +10,27 @@ import org.jspecify.annotations.Nullable;
 final class CpuStarvationDetector {
     static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** A single pause, however long, is one window. */
-    private static final int STARVED_WINDOW_COUNT = 5;
+    /** Five windows. They are longer, and fewer, if the process is too starved to take its samples in time. */
+    private static final long STARVED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Fewer, so that a fault that hits all nodes at once is reported before the leader resigns. */
-    private static final int CONTENDED_WINDOW_COUNT = 3;
+    /** A single pause, however long, is one window, and its backlog a second. */
+    private static final int MIN_STARVED_WINDOW_COUNT = 3;
+
+    /** Less, so that a fault that hits all nodes at once is reported before the leader resigns. */
+    private static final long CONTENDED_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+    private static final int MIN_CONTENDED_WINDOW_COUNT = 2;
+
+    /** A node is also contended if half of this many latest windows were. */
+    private static final int RECENT_WINDOW_COUNT = 10;
 
     /** Five seconds. */
     private static final int HISTORY_WINDOW_COUNT = 25;
 
     /** Long pauses in this many windows of the history delay about 5% of the writes. */
     private static final int INTERRUPTED_WINDOW_COUNT = 9;
+
+    private static final int CONSECUTIVE_INTERRUPTED_WINDOW_COUNT = 6;
 
     private static final double STARVED_PAUSE_SHARE = 0.2;
     private static final double STARVED_WAIT_SHARE = 0.5;
@@ -36,7 +46,8 @@ final class CpuStarvationDetector {
 
     private final int processorCount;
     private @Nullable CpuSample windowStart;
-    private int starvedWindowCount;
+    private final WindowRun starvedRun = new WindowRun();
+    private final WindowRun contendedRun = new WindowRun();
     private boolean wasSaturated;
 
     // These have a bit for each window of the history, the latest one lowest.
@@ -54,7 +65,8 @@ final class CpuStarvationDetector {
         CpuSample window = sample.subtract(windowStart);
         if (window.elapsedNanos() >= WINDOW_NANOS) {
             windowStart = sample;
-            starvedWindowCount = isStarvedWindow(window) ? starvedWindowCount + 1 : 0;
+            starvedRun.addWindow(isStarvedWindow(window), window);
+            contendedRun.addWindow(isContendedWindow(window), window);
             contendedWindowMask = appendWindow(contendedWindowMask, isContendedWindow(window));
             interruptedWindowMask = appendWindow(interruptedWindowMask, window.longPauseCount() > 0);
             wasSaturated = isSaturated(window);
@@ -63,20 +75,21 @@ final class CpuStarvationDetector {
 
     /** Returns whether a leader should resign. */
     boolean isStarved() {
-        return starvedWindowCount >= STARVED_WINDOW_COUNT;
+        return starvedRun.reaches(MIN_STARVED_WINDOW_COUNT, STARVED_NANOS);
     }
 
     /** Returns whether this node would be no better a leader than a starved one. */
     boolean isContended() {
-        return countLatestWindows(contendedWindowMask, CONTENDED_WINDOW_COUNT) == CONTENDED_WINDOW_COUNT
-                || countLatestWindows(contendedWindowMask, 2 * STARVED_WINDOW_COUNT) >= STARVED_WINDOW_COUNT;
+        return contendedRun.reaches(MIN_CONTENDED_WINDOW_COUNT, CONTENDED_NANOS)
+                || 2 * countLatestWindows(contendedWindowMask, RECENT_WINDOW_COUNT) >= RECENT_WINDOW_COUNT;
     }
 
     /** Returns whether a leader that is not starved should still resign in favour of an {@link #isUndisturbed undisturbed} node. */
     boolean isOftenPaused() {
         return !wasSaturated
                 && (interruptedWindowMask & 1) != 0
-                && (countLatestWindows(interruptedWindowMask, STARVED_WINDOW_COUNT + 1) > STARVED_WINDOW_COUNT
+                && (countLatestWindows(interruptedWindowMask, CONSECUTIVE_INTERRUPTED_WINDOW_COUNT)
+                                == CONSECUTIVE_INTERRUPTED_WINDOW_COUNT
                         || Integer.bitCount(interruptedWindowMask) >= INTERRUPTED_WINDOW_COUNT);
     }
 
@@ -111,5 +124,20 @@ final class CpuStarvationDetector {
 
     private static boolean exceedsShare(long nanos, CpuSample window, double share) {
         return (double) nanos >= share * (double) window.elapsedNanos();
+    }
+
+    /** The latest consecutive windows that meet one condition. */
+    private static final class WindowRun {
+        private int windowCount;
+        private long elapsedNanos;
+
+        void addWindow(boolean meetsCondition, CpuSample window) {
+            windowCount = meetsCondition ? windowCount + 1 : 0;
+            elapsedNanos = meetsCondition ? elapsedNanos + window.elapsedNanos() : 0;
+        }
+
+        boolean reaches(int minWindowCount, long minNanos) {
+            return windowCount >= minWindowCount && elapsedNanos >= minNanos;
+        }
     }
 }

@@ -69,6 +69,17 @@ class CpuStarvationDetectorTest {
     }
 
     @Test
+    void threeLongWindowsAreStarvation() {
+        addInterval(200, 0, 60, 2, 600);
+        for (int count = 0; count < 3; count++) {
+            assertThat(detector.isStarved()).isFalse();
+            addInterval(700, 300, 20, 680, 10);
+        }
+
+        assertThat(detector.isStarved()).isTrue();
+    }
+
+    @Test
     void nodeIsContendedTwoWindowsBeforeItIsStarved() {
         while (!detector.isContended()) {
             addInterval(200, 80, 20, 1, 150);
