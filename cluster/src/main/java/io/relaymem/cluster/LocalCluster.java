@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster implements MigrationTarget, AutoCloseable {
     private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration SETTINGS_REPORT_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClusterDirectory directory;
@@ -273,6 +274,14 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     /** Waits until one node accepts writes, and every running, unpaused node follows it and serves recalls. */
     public void waitUntilServing(Duration timeout) {
         waitUntilServing(timeout, this::getClusterStatus);
+    }
+
+    /** Waits briefly until a restored cluster of a fleet has confirmed its slots, and otherwise returns why it has not. */
+    public Optional<String> waitForConfirmedSlots() {
+        Supplier<Optional<String>> problem = () -> NodeStatus.findUnconfirmedRestore(getStatuses());
+        return Polling.pollUntil(CONFIRMATION_TIMEOUT, () -> problem.get().isEmpty())
+                ? Optional.empty()
+                : problem.get();
     }
 
     @Override

@@ -125,6 +125,12 @@ public final class LocalFleet {
             progress.accept(cluster.getOptions().getClusterName() + " is serving");
         });
         fleet.requireAllDirectories();
+        ParallelTasks.runAll(
+                fleet.clusters,
+                ClusterAdmin.QUERY_CONCURRENCY,
+                cluster -> cluster.waitForConfirmedSlots()
+                        .ifPresent(
+                                problem -> progress.accept(cluster.getOptions().getClusterName() + ": " + problem)));
         return fleet;
     }
 

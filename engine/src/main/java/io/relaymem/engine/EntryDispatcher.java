@@ -119,6 +119,7 @@ final class EntryDispatcher {
         for (int slot = task.partition; slot < slots.length(); slot += EngineState.PARTITION_COUNT) {
             lastChangeIndexes[slot] = slots.get(slot) ? submittedIndex : lastChangeIndexes[slot];
         }
+        lastVersion2Index = task.isSerial ? submittedIndex : lastVersion2Index;
         usage.reserveGrowth(task);
         state.getQuotas().reserveGrowthOfAll(task.getMaxGrowthBytes());
         addSlotTask(task);

@@ -214,11 +214,6 @@ public final class MemoryEngine implements AutoCloseable {
         return getState().sumStores(memories -> memories.getSlotTotals().sumBytes(slots));
     }
 
-    /** Returns whether request ids of release 0.1.0 exist, which cannot move with a slot. */
-    public boolean hasRequestIdsWithoutSlot() {
-        return getState().getRequestIds().hasVersion2Ids();
-    }
-
     public SlotReader openSlotReader(BitSet slots) {
         return new SlotReader(partitions, slots);
     }

@@ -52,15 +52,16 @@ record MoveSubmission(
 
     private void submitChunk(MoveCommand.Chunk chunk, SlotTable table) {
         IncomingMove incoming = Objects.requireNonNull(table.findIncoming(chunk.moveId()));
-        submitTask(
+        MoveTask task = createTask(
                 chunk.partition(),
-                incoming.move().slots(),
                 memories -> new ChunkImport(state, memories, incoming, position.timestampMs()).applyChunk(chunk));
+        task.isSerial = ChunkImport.isSerial(chunk);
+        dispatcher.submitMoveTask(task, incoming.move().slots());
     }
 
     private void submitPurge(MoveCommand.Purge purge, SlotTable table) {
         BitSet slots = table.entries().selectSlots(SlotState.PURGING);
-        submitTask(purge.partition(), slots, memories -> {
+        MoveTask task = createTask(purge.partition(), memories -> {
             for (ByteBuffer encodedName : purge.names()) {
                 byte[] name = Buffers.readArray(encodedName, encodedName.remaining());
                 int slot = HashSlots.computeSlot(name);
@@ -71,6 +72,7 @@ record MoveSubmission(
             }
             return MoveStatus.OK;
         });
+        dispatcher.submitMoveTask(task, slots);
     }
 
     private void submitFence(MoveCommand.Fence fence) {
@@ -98,8 +100,7 @@ record MoveSubmission(
         dispatcher.submitMoveTask(new MoveTask(0, position, 0, _ -> status, callback), new BitSet());
     }
 
-    private void submitTask(int partition, BitSet slots, Function<MemoryStore, MoveStatus> action) {
-        dispatcher.submitMoveTask(
-                new MoveTask(partition, position, encodedCommand.remaining(), action, callback), slots);
+    private MoveTask createTask(int partition, Function<MemoryStore, MoveStatus> action) {
+        return new MoveTask(partition, position, encodedCommand.remaining(), action, callback);
     }
 }

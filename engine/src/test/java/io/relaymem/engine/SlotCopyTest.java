@@ -17,6 +17,7 @@ import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.copy.ExportInterruptedException;
 import io.relaymem.engine.copy.ExportedChunk;
 import io.relaymem.engine.format.Buffers;
+import io.relaymem.engine.format.Command;
 import io.relaymem.engine.move.EntryPosition;
 import io.relaymem.engine.move.InheritedIndexes;
 import io.relaymem.engine.move.Move;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies slots from one engine to the two replicas of another cluster, without consensus. */
 class SlotCopyTest {
@@ -101,6 +103,47 @@ class SlotCopyTest {
                 assertRetryIsNotApplied(writes.get(i), results.get(i));
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300, 1_500})
+    void requestIdsOfTheFirstReleaseAreRefusedByTheTarget(int laterWriteCount) {
+        SplittableRandom random = new SplittableRandom(1);
+        slots.set(HashSlots.computeSlot(toBytes("moving")));
+        for (int i = 0; i < 500; i++) {
+            String requestId = i % 2 == 0 ? RequestIds.generateId(source.nowMs += 10, random) : "id-" + i;
+            writes.add(createWrite("moving", requestId, createRemember("m" + i, "text", null)));
+            byte[] command = WriteCodec.encode(writes.getLast());
+            command[0] = Command.VERSION_2;
+            source.applyCommand(command);
+        }
+        long nowMs = source.nowMs + 10 * RETENTION_MS;
+        List.of(source, target, targetReplica).forEach(driver -> driver.nowMs = nowMs);
+        beginMove();
+
+        // These writes evict the results, also between the chunks.
+        for (int i = 0; i < laterWriteCount; i++) {
+            source.applyOperations("staying", createRemember("a", "text", null));
+            if (i % 100 == 99) {
+                copyChunk(0, 1);
+            }
+        }
+        finishMove();
+
+        assertThat(targetReplica.engine.getDigest()).isEqualTo(target.engine.getDigest());
+        try (EngineDriver restored = createDriver(4)) {
+            SnapshotCopy snapshot = new SnapshotCopy(target.engine, null);
+            while (!snapshot.readChunk(4_096)) {}
+            snapshot.restoreInto(restored.engine, 4_096);
+            assertThat(restored.engine.getDigest()).isEqualTo(target.engine.getDigest());
+        }
+        assertThat(writes)
+                .map(write -> target.applyWrite(write).status())
+                .containsOnly(WriteStatus.REQUEST_ID_EXPIRED.getCode());
+        assertThat(List.of("new", RequestIds.generateId(nowMs, random)))
+                .map(id -> target.applyWrite(createWrite("moving", id, createRemember("a", "text", null)))
+                        .status())
+                .containsOnly(WriteStatus.OK.getCode());
     }
 
     @Test

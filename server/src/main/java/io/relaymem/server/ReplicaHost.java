@@ -520,6 +520,7 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
                                     config.settings().maxMemoryBytes())
                             .toSettings(),
                     SlotTable.UNINITIALIZED,
+                    slotService.getRestoreState(),
                     fileMaxMemoryBytes,
                     tokenStatus,
                     transport.getCredentialStatus(),
@@ -533,6 +534,7 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
                 loaded.getEngine().getStatistics(),
                 loaded.getEngine().getSettings(),
                 loaded.getEngine().getSlotTable(),
+                slotService.getRestoreState(),
                 fileMaxMemoryBytes,
                 tokenStatus,
                 transport.getCredentialStatus(),

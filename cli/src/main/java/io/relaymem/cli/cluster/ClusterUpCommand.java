@@ -71,6 +71,7 @@ final class ClusterUpCommand implements Runnable {
                     "without --restore, cluster " + options.getClusterName() + " of the fleet is created empty");
         }
         try (LocalCluster cluster = LocalCluster.start(directory.getPath(), options)) {
+            cluster.waitForConfirmedSlots().ifPresent(output::printWarning);
             if (backupFile != null && hasCluster) {
                 // The nodes of an interrupted restore keep running, so clients may have used them since.
                 ClusterRestorer.requireUnchangedBackup(cluster);

@@ -98,7 +98,8 @@ public final class FleetCommand {
                 creation.createBuilder(),
                 output::printProgress);
         if (backupDirectory != null) {
-            new SlotMover(new LocalDeployment(fleet), fleet.listAdmins(), output::printProgress).abortMoves();
+            new SlotMover(new LocalDeployment(fleet), fleet.listAdmins(), output::printProgress)
+                    .abortMoves(/* acceptsDataLoss= */ false);
         }
         if (clusterCount != null && clusterCount != fleet.getClusters().size()) {
             output.printWarning("--clusters was ignored: an existing fleet keeps its clusters");
@@ -181,9 +182,14 @@ public final class FleetCommand {
     void abortMoves(
             @ArgGroup(multiplicity = "1") FleetLocation location,
             @Mixin SkipOption skip,
+            @Option(
+                            names = "--accept-data-loss",
+                            description =
+                                    "Declares that the skipped clusters never run again from their disks. Slots that are sealed for them return to their source, without any later write.")
+                    boolean acceptsDataLoss,
             @Mixin CredentialOptions credentials,
             @Mixin ReportOutput output) {
-        location.openMover(skip, credentials, output).abortMoves();
+        location.openMover(skip, credentials, output).abortMoves(acceptsDataLoss);
         printSlots(location, skip, credentials, output);
     }
 

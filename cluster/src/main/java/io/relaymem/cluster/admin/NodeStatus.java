@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -188,5 +189,21 @@ public record NodeStatus(
 
     public boolean isQuarantined() {
         return json.path("quarantined").asBoolean();
+    }
+
+    /** Returns why a restored cluster of a fleet serves no slot on some node, if that is so. */
+    public static Optional<String> findUnconfirmedRestore(List<NodeStatus> statuses) {
+        List<JsonNode> restores = statuses.stream()
+                .map(status -> status.json.path("restore"))
+                .filter(restore -> restore.path("slots_unconfirmed").asBoolean())
+                .toList();
+        String problems = restores.stream()
+                .filter(restore -> restore.hasNonNull("problem"))
+                .map(restore -> ": " + restore.get("problem").asText())
+                .collect(Collectors.joining());
+        return restores.isEmpty()
+                ? Optional.empty()
+                : Optional.of("the restored cluster serves no slot until the other clusters have confirmed them"
+                        + problems + "; see `relaymem fleet abort-moves`");
     }
 }

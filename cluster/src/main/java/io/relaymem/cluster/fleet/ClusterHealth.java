@@ -128,6 +128,7 @@ public record ClusterHealth(FleetCluster cluster, List<NodeStatus> statuses, Map
                         "the members are %s, but the files list %s; repeat an interrupted command, or use the current fleet file"
                                 .formatted(leader.listMemberIds(), listedIds)));
         NodeStatus.findOriginConflict(statuses).ifPresent(problems::add);
+        NodeStatus.findUnconfirmedRestore(statuses).ifPresent(problems::add);
         return problems;
     }
 

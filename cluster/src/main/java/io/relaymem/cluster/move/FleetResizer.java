@@ -135,12 +135,16 @@ public final class FleetResizer {
         return finished;
     }
 
-    /** Returns whether the other clusters own all slots. A cluster that does not answer is taken to be stopped. */
+    /** Returns whether the other clusters own all slots, and can move none to {@code cluster} any more. */
     private boolean tryReleaseCluster(ClusterAdmin cluster) {
-        if (!cluster.queryHealth().statuses().isEmpty() && !tryRetireCluster(cluster)) {
+        SlotMover others = new SlotMover(deployment, listOtherAdmins(cluster.getName()), progress);
+        if (cluster.queryHealth().statuses().isEmpty()) {
+            // It may still run, and only be unreachable from here.
+            others.excludeTarget(cluster.getName());
+        } else if (!tryRetireCluster(cluster)) {
             return false;
         }
-        new SlotMover(deployment, listOtherAdmins(cluster.getName()), progress).settleMoves();
+        others.settleMoves();
         return areAllSlotsOwnedByOthers(cluster.getName());
     }
 

@@ -3,6 +3,7 @@ package io.relaymem.cluster.move;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Stopwatch;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.admin.AdminException;
@@ -37,6 +38,9 @@ public final class SlotMover {
 
     /** The nodes reread their fleet file every 2 s, so a cluster that was just added may be unknown for that long. */
     private static final Duration START_TIMEOUT = Duration.ofSeconds(8);
+
+    /** A source ends a seal by itself within 1 s, unless it has sent the fence. */
+    private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(3);
 
     private final FleetDeployment deployment;
     private final List<ClusterAdmin> clusters;
@@ -88,17 +92,67 @@ public final class SlotMover {
         publishOwners();
     }
 
-    /** Ends every move that its target has not completed, also one whose source is lost. */
-    public void abortMoves() {
-        var _ = ClusterAdmin.mapClusters(clusters, cluster -> {
-            var _ = cluster.postCommand("/v1/slots/abort", JsonNodeFactory.instance.objectNode());
-            return waitForMove(cluster);
-        });
+    /**
+     * Ends every move that its target has not completed, also one whose source is lost. Slots that are sealed for a cluster that is not
+     * contacted stay sealed, unless {@code acceptsDataLoss}.
+     */
+    public void abortMoves(boolean acceptsDataLoss) {
+        List<ClusterAdmin> skipped = deployment.listAdmins().stream()
+                .filter(cluster -> !isContacted(cluster.getName()))
+                .toList();
+        if (acceptsDataLoss) {
+            requireSilence(skipped);
+        }
+        ObjectNode request = JsonNodeFactory.instance
+                .objectNode()
+                .putPOJO("skip", skipped.stream().map(ClusterAdmin::getName).toList())
+                .put("accept_data_loss", acceptsDataLoss);
+        Consumer<ClusterAdmin> requestAbort = cluster -> {
+            var _ = cluster.postCommand("/v1/slots/abort", request);
+        };
+        ParallelTasks.runAll(clusters, ClusterAdmin.QUERY_CONCURRENCY, requestAbort);
+        // A cluster that asks for the owners of its slots waits for their imports to end.
+        discardImports(_ -> true);
+        var _ = ClusterAdmin.mapClusters(
+                clusters, cluster -> waitForMove(cluster, acceptsDataLoss, () -> requestAbort.accept(cluster)));
         refuseIncomingMoves(_ -> true);
+    }
+
+    /** Makes the clusters commit that they move no slots to {@code target}, which need not answer. */
+    void excludeTarget(String target) {
+        var _ = ClusterAdmin.mapClusters(
+                clusters,
+                cluster -> cluster.postCommand(
+                        "/v1/slots/exclude",
+                        JsonNodeFactory.instance.objectNode().put("target", target)));
+    }
+
+    private static void requireSilence(List<ClusterAdmin> lostClusters) {
+        if (lostClusters.isEmpty()) {
+            throw new ClusterException("--accept-data-loss needs --skip with the lost cluster");
+        }
+        for (ClusterHealth health : ClusterAdmin.queryFleetHealth(lostClusters)) {
+            if (!health.statuses().isEmpty()) {
+                throw new ClusterException(
+                        "node %d of %s answers, so that cluster could serve the slots too; stop its nodes, or omit --accept-data-loss"
+                                .formatted(
+                                        health.statuses().getFirst().node(),
+                                        health.cluster().name()));
+            }
+        }
+    }
+
+    private boolean isContacted(String name) {
+        return clusters.stream().map(ClusterAdmin::getName).anyMatch(name::equals);
     }
 
     /** Makes the clusters commit that they will complete no move from a source that {@code isLost}, and then updates the fleet file. */
     public void refuseIncomingMoves(Predicate<String> isLost) {
+        discardImports(isLost);
+        publishOwners();
+    }
+
+    private void discardImports(Predicate<String> isLost) {
         var _ = ClusterAdmin.mapClusters(
                 clusters,
                 cluster -> SlotReport.fetchReport(cluster).listSourceNames().stream()
@@ -107,7 +161,6 @@ public final class SlotMover {
                                 "/v1/slots/abort",
                                 JsonNodeFactory.instance.objectNode().put("from", name)))
                         .toList());
-        publishOwners();
     }
 
     public FleetLoad measureLoad() {
@@ -189,13 +242,30 @@ public final class SlotMover {
     }
 
     private SlotReport waitForMove(ClusterAdmin source) {
+        return waitForMove(source, /* reclaimsSlots= */ false, () -> {});
+    }
+
+    /** {@code repeatRequest} runs with each line of progress, because a new leader does not know which clusters are skipped. */
+    private SlotReport waitForMove(ClusterAdmin source, boolean reclaimsSlots, Runnable repeatRequest) {
+        Stopwatch sealTime = Stopwatch.createStarted();
         for (long nextLineNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos(); ; Polling.sleepFor(POLL_INTERVAL)) {
             SlotReport report = SlotReport.fetchReport(source);
             Optional<String> state = report.describeOutgoingMove();
             if (state.isEmpty()) {
                 return report;
             }
+            Optional<String> silentTarget = report.findTargetOfSeal().filter(name -> !isContacted(name));
+            if (silentTarget.isEmpty() || reclaimsSlots) {
+                sealTime.reset().start();
+            } else if (sealTime.elapsed().compareTo(SEAL_TIMEOUT) > 0) {
+                progress.accept(
+                        ("%1$s: its sealed slots are unavailable until %2$s answers, which may own them. If %2$s is lost, run"
+                                        + " `relaymem fleet abort-moves --skip %2$s --accept-data-loss`")
+                                .formatted(source.getName(), silentTarget.get()));
+                return report;
+            }
             if (System.nanoTime() - nextLineNanos >= 0) {
+                repeatRequest.run();
                 progress.accept(source.getName() + ": " + state.get());
                 nextLineNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
             }

@@ -47,8 +47,12 @@ public record SlotReport(JsonNode json) {
                 .toList();
     }
 
-    /** Describes the move that this cluster is the source of, until its slots are erased here. */
+    /** Describes the move that this cluster is the source of, until its slots are erased here, or the check that precedes any move after a restore. */
     public Optional<String> describeOutgoingMove() {
+        if (json.path("unconfirmed").asBoolean()) {
+            return Optional.of("restored, and asking the other clusters who owns its slots"
+                    + (json.hasNonNull("problem") ? "; " + json.get("problem").asText() : ""));
+        }
         JsonNode move = json.path("outgoing");
         if (!move.isObject()) {
             return streamRanges("purging").findAny().map(_ -> "erasing moved slots");
@@ -66,6 +70,11 @@ public record SlotReport(JsonNode json) {
                                 >> 20,
                         move.path("total_bytes").asLong() >> 20,
                         move.hasNonNull("problem") ? "; " + move.get("problem").asText() : ""));
+    }
+
+    /** Returns the target that must answer before this cluster's sealed slots are served again. */
+    Optional<String> findTargetOfSeal() {
+        return streamRanges("sealed").findAny().map(_ -> json.at("/outgoing/to").asText());
     }
 
     /** Returns the clusters from which this one has begun to copy slots. */

@@ -10,6 +10,7 @@ import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.NamespaceImport;
 import io.relaymem.engine.store.RequestIdExport;
 import io.relaymem.engine.store.RequestIdImport;
+import io.relaymem.engine.store.Version2IdExport;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class ChunkImport {
     private final RequestIdImport requestIds;
     private ByteBuffer image = Buffers.allocate(0);
     private @Nullable NamespaceImport namespace;
+    private boolean isSerial;
 
     public ChunkImport(EngineState state, MemoryStore memories, IncomingMove incoming, long timestampMs) {
         this.state = state;
@@ -39,8 +41,15 @@ public final class ChunkImport {
         this.requestIds = new RequestIdImport(state, memories.getPartition(), timestampMs);
     }
 
+    /** Returns whether {@code chunk} changes what all partitions read, so that no other task may run beside it. */
+    public static boolean isSerial(MoveCommand.Chunk chunk) {
+        ByteBuffer frames = chunk.frames();
+        return frames.hasRemaining() && frames.get(frames.position()) == FrameType.VERSION_2_IDS.ordinal();
+    }
+
     public MoveStatus applyChunk(MoveCommand.Chunk chunk) {
         ByteBuffer input = chunk.frames();
+        isSerial = isSerial(chunk);
         try {
             for (int frameCount = 1; input.hasRemaining(); frameCount++) {
                 applyFrame(FRAME_TYPES.get(input.get()), input.getInt(), input);
@@ -68,6 +77,12 @@ public final class ChunkImport {
             case RESET -> requireNamespace().deleteAll();
             case DELETION -> requireNamespace().deleteMemory(Buffers.readArray(input, length));
             case RECORD -> requireNamespace().putMemory(readImage(input, length), incoming.timeShiftMs());
+            case VERSION_2_IDS -> {
+                if (!isSerial) {
+                    throw new IllegalArgumentException("a VERSION_2_IDS frame must begin its chunk");
+                }
+                Version2IdExport.importIds(state, timestampMs, Buffers.readArray(input, length));
+            }
             case REQUEST_ID -> {
                 RequestIdExport.Kind kind = ID_KINDS.get(input.get());
                 byte[] entry = Buffers.readArray(input, kind.getByteCount());

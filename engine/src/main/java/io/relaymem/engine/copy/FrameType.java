@@ -11,5 +11,7 @@ enum FrameType {
     /** The image of a record. */
     RECORD,
     /** The ordinal of a request id's kind, and its entry. */
-    REQUEST_ID
+    REQUEST_ID,
+    /** Request ids of release 0.1.0, which every partition reads. It is the only frame of its chunk. */
+    VERSION_2_IDS
 }

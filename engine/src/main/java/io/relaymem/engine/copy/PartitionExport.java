@@ -11,9 +11,11 @@ import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.RecordKey;
 import io.relaymem.engine.store.RequestIdExport;
+import io.relaymem.engine.store.Version2IdExport;
 import io.relaymem.engine.store.VersionIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Produces the chunks that make another cluster's copy of some slots equal to one partition of this node, while the partition
@@ -32,6 +34,10 @@ public final class PartitionExport {
     private final NameScan scan;
     private final PendingChanges pending;
     private final RequestIdExport requestIds;
+
+    /** Null except in the first partition. */
+    private final @Nullable Version2IdExport version2Ids;
+
     private final LongArrayList records = new LongArrayList();
     private boolean hasExpiringMemory;
 
@@ -42,6 +48,7 @@ public final class PartitionExport {
         this.scan = new NameScan(memories, slots);
         this.pending = new PendingChanges(slots, scan, MAX_PENDING_ITEM_COUNT);
         this.requestIds = new RequestIdExport(state.getRequestIds(), partition, slots);
+        this.version2Ids = partition == 0 ? new Version2IdExport(state.getRequestIds()) : null;
         memories.getChangeListener().set(pending);
     }
 
@@ -52,7 +59,8 @@ public final class PartitionExport {
             throw new ExportInterruptedException("the copy fell too far behind the writes");
         }
         FrameWriter output = new FrameWriter(budgetBytes + budgetBytes / 4);
-        boolean isComplete = exportMemories(budgetBytes, output)
+        boolean isComplete = exportVersion2Ids(budgetBytes, output)
+                && exportMemories(budgetBytes, output)
                 && requestIds.exportIds(Math.max(1, budgetBytes - output.getByteCount()), output);
         return new ExportedChunk(
                 output.getFrames(),
@@ -67,6 +75,18 @@ public final class PartitionExport {
     }
 
     /** The scan goes first, so that a busy namespace is not sent again and again meanwhile. Returns whether nothing remains. */
+    /** Returns false if the chunk must end. */
+    private boolean exportVersion2Ids(int budgetBytes, FrameWriter output) {
+        if (version2Ids == null || version2Ids.isComplete()) {
+            return true;
+        }
+        byte[] exported = version2Ids.exportIds(Math.max(1, budgetBytes));
+        if (exported.length > 0) {
+            output.addFrame(FrameType.VERSION_2_IDS, exported);
+        }
+        return exported.length == 0 && version2Ids.isComplete();
+    }
+
     private boolean exportMemories(int budgetBytes, FrameWriter output) {
         for (int maxBytes = budgetBytes; output.getByteCount() < maxBytes; ) {
             Changes first = pending.peekFirst();

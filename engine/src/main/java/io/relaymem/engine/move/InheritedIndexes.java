@@ -37,6 +37,10 @@ public record InheritedIndexes(long lastIndex, List<Range> lostRanges) {
         return new InheritedIndexes(sealIndex, List.copyOf(ranges));
     }
 
+    InheritedIndexes withLostRange(Range range) {
+        return extendTo(lastIndex, List.of(range));
+    }
+
     void encode(FieldWriter output) {
         output.putLong(lastIndex)
                 .putList(

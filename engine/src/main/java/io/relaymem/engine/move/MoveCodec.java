@@ -6,11 +6,14 @@ import io.relaymem.engine.move.MoveCommand.Abort;
 import io.relaymem.engine.move.MoveCommand.Admit;
 import io.relaymem.engine.move.MoveCommand.Begin;
 import io.relaymem.engine.move.MoveCommand.Chunk;
+import io.relaymem.engine.move.MoveCommand.ConfirmRestore;
+import io.relaymem.engine.move.MoveCommand.ExcludeTarget;
 import io.relaymem.engine.move.MoveCommand.Fence;
 import io.relaymem.engine.move.MoveCommand.FinishPurge;
 import io.relaymem.engine.move.MoveCommand.Inheritance;
 import io.relaymem.engine.move.MoveCommand.Initialize;
 import io.relaymem.engine.move.MoveCommand.Purge;
+import io.relaymem.engine.move.MoveCommand.Reclaim;
 import io.relaymem.engine.move.MoveCommand.Release;
 import io.relaymem.engine.move.MoveCommand.RequestAbort;
 import io.relaymem.engine.move.MoveCommand.Resume;
@@ -43,7 +46,10 @@ public final class MoveCodec {
         CHUNK,
         FENCE,
         ABORT,
-        RETIRE
+        RETIRE,
+        EXCLUDE_TARGET,
+        CONFIRM_RESTORE,
+        RECLAIM
     }
 
     private MoveCodec() {}
@@ -79,6 +85,18 @@ public final class MoveCodec {
                 yield fields.putLong(wallOffsetMs).putLong(clockToleranceMs);
             }
             case Retire _ -> beginCommand(Kind.RETIRE);
+            case ExcludeTarget(var target) -> beginCommand(Kind.EXCLUDE_TARGET).putText(target);
+            case ConfirmRestore(Initialize(var clusterName, var slots), long backupIndex, var findings) -> {
+                FieldWriter fields =
+                        beginCommand(Kind.CONFIRM_RESTORE).putText(clusterName).putSlots(slots);
+                findings.encode(fields.putLong(backupIndex));
+                yield fields;
+            }
+            case Reclaim(long moveId, long minIndex, var findings) -> {
+                FieldWriter fields = beginCommand(Kind.RECLAIM).putLong(moveId).putLong(minIndex);
+                findings.encode(fields);
+                yield fields;
+            }
             case Chunk chunk -> encodeChunk(chunk);
             case Fence fence -> encodeFence(fence);
             case Abort(var move) -> beginCommand(Kind.ABORT, move);
@@ -155,6 +173,13 @@ public final class MoveCodec {
                         input.getLong(),
                         input.getList(reader -> new Inheritance(reader.getSlots(), InheritedIndexes.decode(reader))));
             case RETIRE -> new Retire();
+            case EXCLUDE_TARGET -> new ExcludeTarget(input.getText());
+            case CONFIRM_RESTORE ->
+                new ConfirmRestore(
+                        new Initialize(input.getText(), input.getSlots()),
+                        input.getLong(),
+                        OwnerFindings.decode(input));
+            case RECLAIM -> new Reclaim(input.getLong(), input.getLong(), OwnerFindings.decode(input));
             case ABORT -> new Abort(Move.decode(input));
         };
     }

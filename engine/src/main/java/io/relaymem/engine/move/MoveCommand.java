@@ -52,6 +52,20 @@ public sealed interface MoveCommand {
     /** Promises to accept no move any more, unless the cluster owns or imports a slot. */
     record Retire() implements MoveCommand {}
 
+    /** Promises to start no move to {@code target} any more, and asks to end a running one. */
+    record ExcludeTarget(String target) implements MoveCommand {}
+
+    /** Ends the moves of the restored backup of {@code backupIndex}, and keeps its slots except those that have another owner. */
+    record ConfirmRestore(Initialize initialization, long backupIndex, OwnerFindings findings) implements MoveCommand {}
+
+    /**
+     * Takes back the sealed slots of a move whose target is lost, except those that have another owner. Only an operator can know
+     * that the target never serves again.
+     *
+     * @param minIndex above every index that the target may have assigned
+     */
+    record Reclaim(long moveId, long minIndex, OwnerFindings findings) implements MoveCommand {}
+
     /** The commands that the source sends to the target. */
     sealed interface ForTarget extends MoveCommand {}
 

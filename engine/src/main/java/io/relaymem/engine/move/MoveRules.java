@@ -4,11 +4,14 @@ import io.relaymem.engine.move.MoveCommand.Abort;
 import io.relaymem.engine.move.MoveCommand.Admit;
 import io.relaymem.engine.move.MoveCommand.Begin;
 import io.relaymem.engine.move.MoveCommand.Chunk;
+import io.relaymem.engine.move.MoveCommand.ConfirmRestore;
+import io.relaymem.engine.move.MoveCommand.ExcludeTarget;
 import io.relaymem.engine.move.MoveCommand.Fence;
 import io.relaymem.engine.move.MoveCommand.FinishPurge;
 import io.relaymem.engine.move.MoveCommand.Inheritance;
 import io.relaymem.engine.move.MoveCommand.Initialize;
 import io.relaymem.engine.move.MoveCommand.Purge;
+import io.relaymem.engine.move.MoveCommand.Reclaim;
 import io.relaymem.engine.move.MoveCommand.Release;
 import io.relaymem.engine.move.MoveCommand.RequestAbort;
 import io.relaymem.engine.move.MoveCommand.Resume;
@@ -31,18 +34,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MoveRules {
     public static final int MAX_INCOMING_COUNT = 16;
-    private static final int MAX_SOURCE_KEY_COUNT = 1_024;
+    private static final int MAX_CLUSTER_COUNT = 1_024;
 
     private final EntryPosition position;
     private final long wallOffsetMs;
     private final List<IncomingMove> incoming;
     private final List<SlotTable.SourceKey> sourceKeys;
+    private final List<String> excludedTargets;
     private String clusterName;
     private SlotEntries entries;
     private long ownershipIndex;
     private @Nullable OutgoingMove outgoing;
     private String lastFailure;
     private boolean isRetired;
+    private long confirmationIndex;
 
     /** {@code position} is that of the command's entry, and {@code wallOffsetMs} is in force there. */
     public MoveRules(SlotTable table, EntryPosition position, long wallOffsetMs) {
@@ -56,6 +61,8 @@ public final class MoveRules {
         this.sourceKeys = new ArrayList<>(table.sourceKeys());
         this.lastFailure = table.lastFailure();
         this.isRetired = table.isRetired();
+        this.excludedTargets = new ArrayList<>(table.excludedTargets());
+        this.confirmationIndex = table.confirmationIndex();
     }
 
     public SlotTable getTable() {
@@ -67,17 +74,20 @@ public final class MoveRules {
                 List.copyOf(incoming),
                 List.copyOf(sourceKeys),
                 lastFailure,
-                isRetired);
+                isRetired,
+                List.copyOf(excludedTargets),
+                confirmationIndex);
     }
 
     public MoveStatus applyCommand(MoveCommand command) {
-        if (clusterName.isEmpty() && !(command instanceof Initialize)) {
+        if (clusterName.isEmpty() && !(command instanceof Initialize || command instanceof ConfirmRestore)) {
             return MoveStatus.BUSY;
         }
         return switch (command) {
             case Initialize initialize -> initializeTable(initialize);
             case Admit(var key) -> admitSource(key);
             case SetOwner setOwner -> setOwner(setOwner);
+            case Start start when excludedTargets.contains(start.move().target()) -> MoveStatus.RETIRED;
             case Start start -> startMove(start);
             case RequestAbort(long version) -> requestAbort(version);
             case Seal(long moveId) -> sealSlots(getTable().findOutgoing(moveId));
@@ -86,6 +96,9 @@ public final class MoveRules {
             case Purge _ -> MoveStatus.OK;
             case FinishPurge(long index) -> finishPurge(index);
             case Retire _ -> retireCluster();
+            case ExcludeTarget(var target) -> excludeTarget(target);
+            case ConfirmRestore confirmation -> confirmRestore(confirmation);
+            case Reclaim reclaim -> reclaimSlots(getTable().findOutgoing(reclaim.moveId()), reclaim);
             case Begin _ when isRetired -> MoveStatus.RETIRED;
             case Begin begin -> beginImport(begin);
             case Chunk chunk -> acceptChunk(getTable().findIncoming(chunk.moveId()), chunk);
@@ -106,7 +119,7 @@ public final class MoveRules {
 
     private MoveStatus admitSource(SlotTable.SourceKey key) {
         sourceKeys.removeIf(known -> known.cluster().equals(key.cluster()));
-        if (sourceKeys.size() == MAX_SOURCE_KEY_COUNT) {
+        if (sourceKeys.size() == MAX_CLUSTER_COUNT) {
             sourceKeys.removeFirst();
         }
         sourceKeys.add(key);
@@ -236,6 +249,57 @@ public final class MoveRules {
         }
         isRetired = true;
         return MoveStatus.OK;
+    }
+
+    private MoveStatus excludeTarget(String target) {
+        excludedTargets.remove(target);
+        if (excludedTargets.size() == MAX_CLUSTER_COUNT) {
+            excludedTargets.removeFirst();
+        }
+        excludedTargets.add(target);
+        return outgoing != null && outgoing.move().target().equals(target)
+                ? requestAbort(outgoing.move().version())
+                : MoveStatus.OK;
+    }
+
+    private MoveStatus confirmRestore(ConfirmRestore command) {
+        if (!getTable().isUnconfirmed(command.backupIndex())) {
+            return MoveStatus.OUTDATED;
+        }
+        var _ = initializeTable(command.initialization());
+        confirmationIndex = position.index();
+        discardImports(_ -> true);
+        applyFindings(entries.selectSlots(SlotEntry::holdsData), command.findings(), "the cluster was restored");
+        return MoveStatus.OK;
+    }
+
+    private MoveStatus reclaimSlots(@Nullable OutgoingMove record, Reclaim command) {
+        EntryPosition sealEntry = record == null ? null : record.seal();
+        if (record == null || sealEntry == null) {
+            return MoveStatus.OUTDATED;
+        }
+        if (position.index() < command.minIndex()) {
+            return MoveStatus.TOO_EARLY;
+        }
+        InheritedIndexes.Range lostRange = new InheritedIndexes.Range(sealEntry.index() + 1, position.index() - 1);
+        changeEntries(record.move().slots(), entry -> entry.withLostRange(lostRange));
+        applyFindings(record.move().slots(), command.findings(), "an operator declared the target lost");
+        return MoveStatus.OK;
+    }
+
+    /** Ends the outgoing move, and serves or deletes each of {@code slots}. */
+    private void applyFindings(BitSet slots, OwnerFindings findings, String reason) {
+        lastFailure = outgoing == null ? lastFailure : reason;
+        outgoing = null;
+        BitSet keptSlots = (BitSet) slots.clone();
+        for (OwnerFindings.Transfer transfer : findings.transfers()) {
+            BitSet transferredSlots = (BitSet) transfer.slots().clone();
+            transferredSlots.and(keptSlots);
+            keptSlots.andNot(transferredSlots);
+            changeEntries(
+                    transferredSlots, entry -> entry.withOwner(transfer.owner()).beginPurge(position.index()));
+        }
+        changeOwnership(keptSlots, entry -> entry.withState(SlotState.OWNED, findings.version()));
     }
 
     private MoveStatus beginImport(Begin command) {

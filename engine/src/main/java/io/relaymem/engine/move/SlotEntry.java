@@ -9,6 +9,15 @@ package io.relaymem.engine.move;
 public record SlotEntry(SlotState state, long version, long sinceIndex, OwnerHint owner, InheritedIndexes inherited) {
     static final SlotEntry ABSENT = new SlotEntry(SlotState.ABSENT, 0, 0, OwnerHint.NONE, InheritedIndexes.NONE);
 
+    /** Returns whether the cluster has the slot's complete data, and may serve it now or after an abort. */
+    public boolean holdsData() {
+        return state == SlotState.OWNED || state == SlotState.SEALED;
+    }
+
+    SlotEntry withLostRange(InheritedIndexes.Range range) {
+        return new SlotEntry(state, version, sinceIndex, owner, inherited.withLostRange(range));
+    }
+
     SlotEntry withState(SlotState newState, long newVersion) {
         return new SlotEntry(newState, newVersion, sinceIndex, owner, inherited);
     }

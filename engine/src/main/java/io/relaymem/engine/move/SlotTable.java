@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param sourceKeys the clusters that may send moves
  * @param lastFailure why the last outgoing move ended without its fence, or an empty text
  * @param isRetired whether the cluster accepts no move any more, so that its files can be deleted
+ * @param excludedTargets the clusters to which no move starts, because they were removed while they did not answer
+ * @param confirmationIndex the index of the last {@link MoveCommand.ConfirmRestore}, or 0
  */
 public record SlotTable(
         String clusterName,
@@ -28,15 +30,22 @@ public record SlotTable(
         List<IncomingMove> incoming,
         List<SourceKey> sourceKeys,
         String lastFailure,
-        boolean isRetired) {
+        boolean isRetired,
+        List<String> excludedTargets,
+        long confirmationIndex) {
     public static final SlotTable UNINITIALIZED =
-            new SlotTable("", SlotEntries.ABSENT, 0, null, List.of(), List.of(), "", false);
+            new SlotTable("", SlotEntries.ABSENT, 0, null, List.of(), List.of(), "", false, List.of(), 0);
 
     /** The hash of the key with which the nodes of {@code cluster} authenticate their moves. */
     public record SourceKey(String cluster, String keyHash) {}
 
     public boolean isInitialized() {
         return !clusterName.isEmpty();
+    }
+
+    /** Returns whether the table stems from the restored backup of {@code backupIndex}, which is not positive without a restore. */
+    public boolean isUnconfirmed(long backupIndex) {
+        return backupIndex > 0 && confirmationIndex <= backupIndex;
     }
 
     /** Returns whether the cluster applies writes to {@code slot}. */
@@ -125,6 +134,8 @@ public record SlotTable(
                         sourceKeys, (key, writer) -> writer.putText(key.cluster).putText(key.keyHash))
                 .putText(lastFailure)
                 .putFlag(isRetired)
+                .putList(excludedTargets, (name, writer) -> writer.putText(name))
+                .putLong(confirmationIndex)
                 .toArray();
     }
 
@@ -138,6 +149,8 @@ public record SlotTable(
                 input.getList(IncomingMove::decode),
                 input.getList(reader -> new SourceKey(reader.getText(), reader.getText())),
                 input.getText(),
-                input.getFlag());
+                input.getFlag(),
+                input.getList(FieldReader::getText),
+                input.getLong());
     }
 }

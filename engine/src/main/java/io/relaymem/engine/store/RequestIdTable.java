@@ -109,11 +109,6 @@ public final class RequestIdTable implements SummarySection {
         return version2Ids;
     }
 
-    /** Returns whether release 0.1.0 has stored request ids here, which belong to no slot. */
-    public boolean hasVersion2Ids() {
-        return partitions[0].getResults().getEntries().getTailOffset() > 0;
-    }
-
     public long getResultCount() {
         return sumPartitions(partition -> partition.getResults().getEntryCount());
     }
@@ -216,7 +211,9 @@ public final class RequestIdTable implements SummarySection {
         }
         long capacity = policy.getResultCapacity() - displacedResultCount;
         // A version 2 id did not count towards max-memory when it was written.
-        partition.addFingerprintCount(partition.evictIds(EVICTIONS_PER_WRITE, capacity, policy));
+        synchronized (partition) {
+            partition.addFingerprintCount(partition.evictIds(EVICTIONS_PER_WRITE, capacity, policy));
+        }
     }
 
     /** Runs the evictions of a version 2 command that is no repeat. */

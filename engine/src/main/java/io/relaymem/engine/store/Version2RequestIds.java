@@ -32,6 +32,10 @@ public final class Version2RequestIds {
         watermarkMs = restoredWatermarkMs;
     }
 
+    void raiseWatermark(long timeMs) {
+        watermarkMs = Math.max(watermarkMs, timeMs);
+    }
+
     RequestIdPartition getPartition() {
         return partition;
     }

@@ -36,6 +36,11 @@ public final class FleetRouter implements AutoCloseable {
             ErrorCode.REPLICA_BEHIND,
             "the namespace's slot is moving to another cluster, which is not known to serve it yet");
 
+    @SuppressWarnings("StaticAssignmentOfThrowable") // See above.
+    private static final RequestException UNCONFIRMED = new RequestException(
+            ErrorCode.REPLICA_BEHIND,
+            "this restored cluster is asking the other clusters who owns its slots; `relaymem fleet status` says why it waits");
+
     /** How long a request waits for the end of a seal, or for the fleet file to list the new owner. */
     private static final long MAX_SOURCE_HOLD_MS = 1_000;
 
@@ -54,6 +59,7 @@ public final class FleetRouter implements AutoCloseable {
     private final LookupTransport transport;
     private volatile Fleet fleet;
     private volatile SlotOwners owners;
+    private volatile boolean isUnconfirmed;
     private int nextClusterIndex;
 
     /**
@@ -77,8 +83,11 @@ public final class FleetRouter implements AutoCloseable {
         transport.start(config, statusSource, this::dispatchReply);
     }
 
-    /** A request without a namespace is for the cluster that receives it. The engine checks the slot again. */
+    /** A request without a namespace is for the cluster that receives it. The engine checks the slot again. Throws {@link RequestException} while the slots of a restored cluster are unconfirmed. */
     public boolean isForOtherCluster(RequestKind kind, byte[] namespace) {
+        if (isUnconfirmed) {
+            throw UNCONFIRMED;
+        }
         if (!kind.requiresField(Field.NAMESPACE)) {
             return false;
         }
@@ -128,6 +137,15 @@ public final class FleetRouter implements AutoCloseable {
     /** Returns the slots whose clients this cluster does not send elsewhere, which include the sealed ones. */
     public List<SlotRange> listOwnSlots() {
         return getOwners().listSlots(ownName);
+    }
+
+    public List<String> listOtherNames() {
+        transport.requestReload();
+        return List.copyOf(fleet.clusters.keySet());
+    }
+
+    public void setUnconfirmed(boolean value) {
+        isUnconfirmed = value;
     }
 
     /** Rereads the fleet file on the calling thread. */

@@ -1,7 +1,7 @@
 package io.relaymem.server.fleet;
 
 import io.relaymem.engine.move.SlotEntries;
-import io.relaymem.engine.move.SlotState;
+import io.relaymem.engine.move.SlotEntry;
 import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.config.FleetCluster;
 import io.relaymem.server.config.FleetMap;
@@ -24,9 +24,8 @@ final class SlotOwners {
     SlotOwners(String ownName, List<SlotRange> configuredSlots, SlotTable table, FleetMap map) {
         this.entries = table.entries();
         this.map = map;
-        BitSet assigned = table.isInitialized()
-                ? entries.selectSlots(entry -> entry.state() == SlotState.OWNED || entry.state() == SlotState.SEALED)
-                : SlotRange.toBitSet(configuredSlots);
+        BitSet assigned =
+                table.isInitialized() ? entries.selectSlots(SlotEntry::holdsData) : SlotRange.toBitSet(configuredSlots);
         slotsByCluster.put(ownName, (BitSet) assigned.clone());
         List<FleetCluster> others = map.clusters().stream()
                 .filter(cluster -> !cluster.name().equals(ownName))

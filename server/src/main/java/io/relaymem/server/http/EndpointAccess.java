@@ -60,7 +60,7 @@ final class EndpointAccess {
     }
 
     private boolean isPublic(String path) {
-        return HEALTH_PATHS.contains(path) || endpoints.isStaticResource(path);
+        return HEALTH_PATHS.contains(path) || path.equals(SlotService.CLAIMS_PATH) || endpoints.isStaticResource(path);
     }
 
     static @Nullable String findBearerToken(HttpHeaders headers) {

@@ -73,9 +73,8 @@ public final class OperatorEndpoints {
         postHandlers.put("/v1/quota", usage::changeQuota);
         getHandlers.put("/v1/quotas", usage::listQuotas);
         SlotEndpoints slots = new SlotEndpoints(statusSource);
-        getHandlers.put(
-                MoveAdmin.TABLE_PATH,
-                exchange -> slots.handleOperatorRequest(MoveAdmin.TABLE_PATH, exchange, new byte[0]));
+        MoveAdmin.GET_PATHS.forEach(
+                path -> getHandlers.put(path, exchange -> slots.handleOperatorRequest(path, exchange, new byte[0])));
         MoveAdmin.POST_PATHS.forEach(
                 path -> postHandlers.put(path, (exchange, body) -> slots.handleOperatorRequest(path, exchange, body)));
         postHandlers.put(SlotService.IMPORT_PATH, slots::importCommand);

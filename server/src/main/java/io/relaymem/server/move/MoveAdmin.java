@@ -25,6 +25,7 @@ import io.relaymem.server.security.TokenEntry;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +34,16 @@ import org.slf4j.LoggerFactory;
 
 /** Serves one request of an operator to a {@code /v1/slots} endpoint, on a thread that may block. Each is safe to repeat. */
 public final class MoveAdmin {
-    public static final String TABLE_PATH = "/v1/slots";
+    private static final String TABLE_PATH = "/v1/slots";
     private static final String MOVE_PATH = "/v1/slots/move";
     private static final String ABORT_PATH = "/v1/slots/abort";
     private static final String ADMIT_PATH = "/v1/slots/admit";
     private static final String OWNERS_PATH = "/v1/slots/owners";
     private static final String RETIRE_PATH = "/v1/slots/retire";
-    public static final List<String> POST_PATHS = List.of(MOVE_PATH, ABORT_PATH, ADMIT_PATH, OWNERS_PATH, RETIRE_PATH);
+    private static final String EXCLUDE_PATH = "/v1/slots/exclude";
+    public static final List<String> GET_PATHS = List.of(TABLE_PATH, SlotService.CLAIMS_PATH);
+    public static final List<String> POST_PATHS =
+            List.of(MOVE_PATH, ABORT_PATH, ADMIT_PATH, OWNERS_PATH, RETIRE_PATH, EXCLUDE_PATH);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(MoveAdmin.class);
     private static final long DEFAULT_BYTES_PER_SECOND = 64 << 20;
@@ -64,6 +68,11 @@ public final class MoveAdmin {
 
     /** Throws {@link RequestException}. A follower passes the request to its leader, and reads the table itself if that fails. */
     public Reply handleRequest(String path, byte[] body) {
+        if (path.equals(SlotService.CLAIMS_PATH)) {
+            SlotClaims claims = calls.readAfterBarrier(
+                    context -> SlotClaims.fromTable(context.getInitializedTable(), context.isUnconfirmed()));
+            return new Reply(200, RecordFiles.formatRecord(claims));
+        }
         int leader = service.getReplica().getView().leader();
         if (leader != ClusterView.NO_NODE && leader != config.nodeId()) {
             FleetNode node = FleetNode.fromAddress(config.getNode(leader));
@@ -83,6 +92,7 @@ public final class MoveAdmin {
                 case ADMIT_PATH -> admitSource(parseBody(body, MoveRequests.Admit.class));
                 case OWNERS_PATH -> setOwners(parseBody(body, MoveRequests.Owners.class));
                 case RETIRE_PATH -> retireCluster(parseBody(body, MoveRequests.Retire.class));
+                case EXCLUDE_PATH -> excludeTarget(parseBody(body, MoveRequests.Exclude.class));
                 default -> describeTable();
             };
         } catch (ConfigException e) {
@@ -102,12 +112,13 @@ public final class MoveAdmin {
                         getEngine(),
                         error == null
                                 ? progress
-                                : new SlotMover.Progress(progress.copiedBytes(), progress.problem() + ": " + error)));
+                                : new SlotMover.Progress(progress.copiedBytes(), progress.problem() + ": " + error),
+                        service.getRestoreState().isUnconfirmed()));
     }
 
     private Reply startMove(MoveRequests.Start request) {
         service.getReplica().requireClusterVersion(2, "a slot move");
-        SlotTable table = calls.readTable();
+        SlotTable table = readConfirmedTable();
         BitSet slots = SlotRange.toBitSet(request.slots());
         OutgoingMove outgoing = table.outgoing();
         boolean isRecorded = outgoing != null
@@ -132,12 +143,22 @@ public final class MoveAdmin {
         Move move = new Move(service.createMoveId(), version, config.clusterName(), request.to(), slots);
         LOGGER.info("An operator moves the slots {} to {}", formatSlots(slots), request.to());
         long rate = Objects.requireNonNullElse(request.maxBytesPerSecond(), DEFAULT_BYTES_PER_SECOND);
-        if (calls.commitCommand(new MoveCommand.Start(move, rate)) != MoveStatus.OK) {
+        MoveStatus status = calls.commitCommand(new MoveCommand.Start(move, rate));
+        if (status == MoveStatus.RETIRED) {
+            throw createBlocked("moves no slots to %s, which is being removed".formatted(request.to()));
+        } else if (status != MoveStatus.OK) {
             throw new RequestException(
                     ErrorCode.REPLICA_BEHIND,
                     "another change of the slots committed first; the request is safe to repeat");
         }
         return describeTable();
+    }
+
+    private SlotTable readConfirmedTable() {
+        if (calls.readAfterBarrier(MoveContext::isUnconfirmed)) {
+            throw createBlocked("was restored, and is asking the other clusters who owns its slots");
+        }
+        return calls.readTable();
     }
 
     private void requireMovable(SlotTable table, BitSet slots, MoveRequests.Admission admission) {
@@ -154,9 +175,6 @@ public final class MoveAdmin {
             throw createBlocked("is still receiving slots from "
                     + table.incoming().getFirst().move().source());
         }
-        if (getEngine().hasRequestIdsWithoutSlot()) {
-            throw createBlocked("has request ids of release 0.1.0, which belong to no slot and so cannot move");
-        }
     }
 
     private Reply requestAdmission(MoveRequests.Start request, BitSet slots, boolean isRecorded) {
@@ -166,6 +184,7 @@ public final class MoveAdmin {
             throw RequestErrors.createInvalid("to must name another cluster in the fleet file of this node, got "
                     + RequestErrors.quoteValue(request.to()));
         }
+        service.getSender().forgetDestination(request.to());
         MoveRequests.Admit admit = new MoveRequests.Admit(
                 config.clusterName(),
                 request.to(),
@@ -191,7 +210,7 @@ public final class MoveAdmin {
         if (!request.to().equals(config.clusterName())) {
             throw createBlocked("answers at an address that the source's fleet file gives to " + request.to());
         }
-        SlotTable table = calls.readTable();
+        SlotTable table = request.isRecorded() ? calls.readTable() : readConfirmedTable();
         BitSet slots = SlotRange.toBitSet(request.slots());
         boolean isOwner = table.entries().matchesAll(slots, entry -> entry.state() == SlotState.OWNED);
         if (!request.isRecorded() && !isOwner) {
@@ -232,13 +251,20 @@ public final class MoveAdmin {
 
     private Reply abortMove(MoveRequests.Abort request) {
         SlotTable table = calls.readTable();
+        Set<String> skippedNames = Objects.requireNonNullElse(request.skip(), Set.of());
+        if (request.from() == null) {
+            calls.skipClusters(skippedNames, Boolean.TRUE.equals(request.acceptDataLoss()));
+        }
         for (IncomingMove incoming : table.incoming()) {
             if (incoming.move().source().equals(request.from())) {
                 var _ = calls.commitCommand(new MoveCommand.Abort(incoming.move()));
             }
         }
         OutgoingMove outgoing = table.outgoing();
-        if (request.from() == null && outgoing != null && outgoing.seal() != null) {
+        if (request.from() == null
+                && outgoing != null
+                && outgoing.seal() != null
+                && !skippedNames.contains(outgoing.move().target())) {
             renewAdmission(outgoing.move());
         }
         // A new leader may record another attempt between the two steps.
@@ -299,6 +325,11 @@ public final class MoveAdmin {
         if (calls.commitCommand(new MoveCommand.Retire()) != MoveStatus.OK) {
             throw createBlocked("owns or is receiving slots");
         }
+        return describeTable();
+    }
+
+    private Reply excludeTarget(MoveRequests.Exclude request) {
+        var _ = calls.commitCommand(new MoveCommand.ExcludeTarget(request.target()));
         return describeTable();
     }
 

@@ -6,20 +6,46 @@ import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.move.EntryPosition;
 import io.relaymem.engine.move.MoveCodec;
 import io.relaymem.engine.move.MoveCommand;
+import io.relaymem.engine.move.MoveRules;
 import io.relaymem.engine.move.MoveStatus;
 import io.relaymem.engine.move.SlotTable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of a move use of their node. The methods run on the replica's thread. */
-public record MoveContext(int nodeId, Replica replica, MemoryEngine engine, MovePorts ports, MoveLimits limits) {
+public record MoveContext(
+        int nodeId,
+        MoveCommand.Initialize initialization,
+        Replica replica,
+        MemoryEngine engine,
+        MovePorts ports,
+        MoveLimits limits) {
     /** The key of the commands for which no recall has to wait. */
     private static final long UNRELATED_KEY = 1;
 
     public SlotTable getTable() {
         return engine.getSlotTable();
+    }
+
+    /** Returns the table, or the one with which the node's configuration would initialize it. */
+    public SlotTable getInitializedTable() {
+        MoveRules rules = new MoveRules(getTable(), new EntryPosition(0, 0, 0), 0);
+        var _ = rules.applyCommand(initialization);
+        return rules.getTable();
+    }
+
+    /** Returns whether the slots stem from a backup, and may have moved since. At cluster version 1, no entry can confirm them. */
+    public boolean isUnconfirmed() {
+        return getTable().isUnconfirmed(getBackupIndex())
+                && engine.getSettings().clusterVersion() > 1;
+    }
+
+    /** Returns the index of the backup from which the cluster was last restored, or a value that is not positive. */
+    long getBackupIndex() {
+        return replica.getState().getApplied().getNumbering().origin().backupIndex();
     }
 
     public ClusterView getView() {

@@ -2,6 +2,7 @@ package io.relaymem.server.move;
 
 import io.relaymem.engine.move.Move;
 import io.relaymem.engine.move.MoveStatus;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,12 @@ public interface MovePorts {
 
     /** Runs {@code task} on a thread that may be busy for a millisecond. */
     void runInBackground(Runnable task);
+
+    /** Returns the names of the fleet's other clusters. */
+    List<String> listOtherClusters();
+
+    /** Reads the claims of {@code cluster} linearizably. The callback runs once, with null if no answer arrived in time. */
+    void fetchClaims(String cluster, Consumer<@Nullable SlotClaims> callback);
 
     /**
      * Passes {@code command} to {@link MoveReceiver#receiveCommand} on the leader of {@code cluster}. The callback runs once, with

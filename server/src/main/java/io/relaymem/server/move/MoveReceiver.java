@@ -32,7 +32,9 @@ public final class MoveReceiver {
             callback.accept(null);
         } else if (!(MoveCodec.decode(ByteBuffer.wrap(encoded)) instanceof MoveCommand.ForTarget command)) {
             callback.accept(MoveStatus.MALFORMED);
-        } else if (!context.getView().acceptsWrites() || !context.getTable().isInitialized()) {
+        } else if (!context.getView().acceptsWrites()
+                || !context.getTable().isInitialized()
+                || context.isUnconfirmed()) {
             callback.accept(null);
         } else if (command instanceof MoveCommand.Chunk chunk
                 && chunk.frames().remaining() > Math.max(0, computeFreeBytes())) {

@@ -4,6 +4,7 @@ import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.SlotRange;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON bodies of the requests that {@link MoveAdmin} takes. A constructor throws {@link ConfigException} for a bad value. */
@@ -25,8 +26,30 @@ final class MoveRequests {
         }
     }
 
-    /** {@code from} names the source of an incoming move to discard. Without it, the outgoing move is aborted. */
-    record Abort(@Nullable String from) {}
+    /**
+     * Ends a move.
+     *
+     * @param from the source of an incoming move to discard; without it, the outgoing move is aborted
+     * @param skip see {@link SlotMover#skipClusters}
+     * @param acceptDataLoss whether the skipped clusters are lost
+     */
+    record Abort(
+            @Nullable String from,
+            @Nullable Set<String> skip,
+            @Nullable Boolean acceptDataLoss) {
+        Abort {
+            if (Boolean.TRUE.equals(acceptDataLoss) && (skip == null || skip.isEmpty())) {
+                throw new ConfigException("accept_data_loss needs the lost clusters in skip");
+            }
+        }
+    }
+
+    /** {@code target} gets no move any more from the cluster that gets the request. */
+    record Exclude(String target) {
+        Exclude {
+            requireValue("target", target);
+        }
+    }
 
     /** {@code cluster} must be the name of the cluster that gets the request. */
     record Retire(String cluster) {}

@@ -2,36 +2,35 @@ package io.relaymem.server.move;
 
 import io.relaymem.api.Futures;
 import io.relaymem.consensus.request.Refusal;
-import io.relaymem.engine.move.EntryPosition;
 import io.relaymem.engine.move.MoveCommand;
-import io.relaymem.engine.move.MoveRules;
 import io.relaymem.engine.move.MoveStatus;
 import io.relaymem.engine.move.SlotTable;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.request.ClusterBarrier;
 import io.relaymem.server.request.Refusals;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Blocking calls of the replica, for the threads of operators' requests. They throw {@link io.relaymem.api.RequestException}. */
 record ReplicaCalls(SlotService service) {
     /** Returns the table after a read barrier. An uninitialized one is shown as the node's configuration would initialize it. */
     SlotTable readTable() {
+        return readAfterBarrier(MoveContext::getInitializedTable);
+    }
+
+    <T> T readAfterBarrier(Function<MoveContext, T> reader) {
         MoveContext context = service.getParts().context();
         long deadlineNanos = service.getNowNanos() + context.limits().commitTimeoutNanos();
-        SlotTable table = callReplica(result ->
-                service.getReplica().submitRead(new ClusterBarrier<>(deadlineNanos, context::getTable, result)));
-        MoveRules rules = new MoveRules(table, new EntryPosition(0, 0, 0), 0);
-        var _ = rules.applyCommand(createInitialization());
-        return rules.getTable();
+        return callReplica(result -> service.getReplica()
+                .submitRead(new ClusterBarrier<>(deadlineNanos, () -> reader.apply(context), result)));
     }
 
     /** Commits {@code command}, after the entry that initializes the table if that is needed. */
     MoveStatus commitCommand(MoveCommand command) {
         service.getReplica().requireClusterVersion(2, "a slot move");
         if (!service.getParts().context().getTable().isInitialized()) {
-            var _ = submitCommand(createInitialization());
+            var _ = submitCommand(service.getParts().context().initialization());
         }
         return submitCommand(command);
     }
@@ -41,9 +40,9 @@ record ReplicaCalls(SlotService service) {
         return callReplica(result -> result.complete(mover.getProgress()));
     }
 
-    private MoveCommand createInitialization() {
-        NodeConfig config = service.getReplica().getConfig();
-        return new MoveCommand.Initialize(config.clusterName(), SlotRange.toBitSet(config.listSlots()));
+    void skipClusters(Set<String> names, boolean areLost) {
+        SlotMover mover = service.getParts().mover();
+        service.scheduleTask(0, () -> mover.skipClusters(names, areLost));
     }
 
     private MoveStatus submitCommand(MoveCommand command) {

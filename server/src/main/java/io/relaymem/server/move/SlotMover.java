@@ -4,10 +4,11 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.engine.move.OutgoingMove;
 import io.relaymem.engine.move.SlotState;
 import io.relaymem.engine.move.SlotTable;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out what the slot table records while this node leads: the outgoing move, and the deletion of purging slots. It has no
+ * Carries out what the slot table records while this node leads: the outgoing move, the deletion of purging slots, and the check of the owners after a restore. It has no
  * I/O and no durable state, so the simulator runs it too, and a new leader continues from the table alone.
  */
 public final class SlotMover {
@@ -21,6 +22,12 @@ public final class SlotMover {
     private final MoveContext context;
     private @Nullable MoveAttempt attempt;
     private @Nullable SlotPurge purge;
+    private @Nullable OwnerCheck check;
+    private Set<String> skippedNames = Set.of();
+
+    /** The move whose target an operator has declared lost, or 0. */
+    private long lostMoveId;
+
     private SlotTable checkedTable = SlotTable.UNINITIALIZED;
     private boolean hasPurgingSlots;
 
@@ -38,13 +45,20 @@ public final class SlotMover {
                     : !table.entries().selectSlots(SlotState.PURGING).isEmpty();
             checkedTable = table;
         }
-        if (table.outgoing() == null && !hasPurgingSlots && attempt == null && purge == null) {
+        boolean isUnconfirmed = context.isUnconfirmed();
+        if (table.outgoing() == null
+                && !hasPurgingSlots
+                && !isUnconfirmed
+                && attempt == null
+                && purge == null
+                && check == null) {
             return;
         }
         ClusterView view = context.getView();
         // A short loss of the quorum, or a handoff, is no reason to discard a copy.
         boolean isReplaced = view.leader() != ClusterView.NO_NODE && view.leader() != context.nodeId();
-        pollAttempt(table.outgoing(), view.acceptsWrites(), isReplaced);
+        pollCheck(isUnconfirmed, view.acceptsWrites(), isReplaced);
+        pollAttempt(isUnconfirmed ? null : table.outgoing(), view.acceptsWrites(), isReplaced);
         if (purge != null && (isReplaced || purge.isEnded())) {
             purge.end();
             purge = null;
@@ -55,8 +69,46 @@ public final class SlotMover {
         }
     }
 
+    /**
+     * Lets the check of the owners do without the clusters {@code names}. If {@code areLost} and one of them is the target of the
+     * sealed slots, this cluster takes those back. Only this process knows that, so the operator's command repeats it.
+     */
+    public void skipClusters(Set<String> names, boolean areLost) {
+        OutgoingMove outgoing = context.getTable().outgoing();
+        boolean isTargetLost = areLost
+                && outgoing != null
+                && outgoing.seal() != null
+                && names.contains(outgoing.move().target());
+        if (!names.equals(skippedNames)) {
+            endCheck();
+        }
+        skippedNames = names;
+        lostMoveId = isTargetLost ? outgoing.move().id() : 0;
+    }
+
     public Progress getProgress() {
+        if (check != null) {
+            return new Progress(0, check.getProblem());
+        }
         return attempt == null ? new Progress(0, null) : attempt.getProgress();
+    }
+
+    private void pollCheck(boolean isUnconfirmed, boolean acceptsWrites, boolean isReplaced) {
+        OutgoingMove lostMove = isUnconfirmed ? null : context.getTable().findOutgoing(lostMoveId);
+        if (isReplaced || (!isUnconfirmed && lostMove == null)) {
+            endCheck();
+        } else if (check == null && acceptsWrites) {
+            check = new OwnerCheck(context, skippedNames, lostMove);
+            check.runRound();
+        }
+    }
+
+    private void endCheck() {
+        if (check != null) {
+            check.end();
+            check = null;
+            lostMoveId = 0;
+        }
     }
 
     private void pollAttempt(@Nullable OutgoingMove outgoing, boolean acceptsWrites, boolean isReplaced) {

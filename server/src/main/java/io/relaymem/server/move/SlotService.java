@@ -7,12 +7,14 @@ import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.consensus.Replica;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.move.Move;
+import io.relaymem.engine.move.MoveCommand;
 import io.relaymem.engine.move.MoveStatus;
 import io.relaymem.engine.move.SlotEntries;
 import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.WorkerPool;
@@ -20,6 +22,8 @@ import io.relaymem.server.request.Refusals;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.security.NodeTls;
 import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -31,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class SlotService implements MovePorts {
     /** The endpoint at which a target receives commands. It takes a {@link MoveKeys key} instead of a token. */
     public static final String IMPORT_PATH = "/v1/slots/import";
+
+    /** The endpoint at which a restored cluster, which has no token, reads the {@link SlotClaims}. */
+    public static final String CLAIMS_PATH = "/v1/slots/claims";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SlotService.class);
 
@@ -44,6 +51,11 @@ public final class SlotService implements MovePorts {
     private volatile @Nullable FleetRouter fleet;
     private @Nullable ClusterClient client;
     private volatile @Nullable CommandSender sender;
+    private volatile RestoreState restoreState = RestoreState.NONE;
+
+    /** A cluster that was restored and used before its upgrade keeps serving while it confirms its slots. */
+    private boolean hasServedAtVersion1;
+
     private boolean isWarm;
     private SlotEntries reportedEntries = SlotTable.UNINITIALIZED.entries();
 
@@ -55,8 +67,15 @@ public final class SlotService implements MovePorts {
 
     /** Runs on the replica's thread, before the first {@link #poll}. */
     public void attachReplica(Replica loaded, MemoryEngine engine) {
-        MoveContext context = new MoveContext(replica.getConfig().nodeId(), loaded, engine, this, MoveLimits.DEFAULT);
+        NodeConfig config = replica.getConfig();
+        MoveCommand.Initialize initialization =
+                new MoveCommand.Initialize(config.clusterName(), SlotRange.toBitSet(config.listSlots()));
+        MoveContext context =
+                new MoveContext(config.nodeId(), initialization, loaded, engine, this, MoveLimits.DEFAULT);
         parts = new Parts(context, new SlotMover(context), new MoveReceiver(context));
+        if (fleet != null) {
+            updateRestoreState(getParts(), getFleet());
+        }
     }
 
     public void setFleet(@Nullable FleetRouter router) {
@@ -78,6 +97,7 @@ public final class SlotService implements MovePorts {
             return;
         }
         loaded.mover.poll();
+        updateRestoreState(loaded, router);
         if (loaded.context.getTable().entries() != reportedEntries) {
             reportedEntries = loaded.context.getTable().entries();
             router.onSlotsChanged();
@@ -89,6 +109,33 @@ public final class SlotService implements MovePorts {
                     router.refreshShards(Runnable::run, () -> {});
                 });
             }
+        }
+    }
+
+    /** Any thread may call this. */
+    public RestoreState getRestoreState() {
+        return restoreState;
+    }
+
+    private void updateRestoreState(Parts loaded, FleetRouter router) {
+        MoveContext context = loaded.context;
+        if (context.getBackupIndex() <= 0) {
+            return;
+        }
+        long lastWriteIndex = context.replica().getState().getApplied().getLastWriteIndex();
+        hasServedAtVersion1 |=
+                context.engine().getSettings().clusterVersion() == 1 && lastWriteIndex > context.getBackupIndex();
+        boolean isUnconfirmed = context.isUnconfirmed() && !hasServedAtVersion1;
+        RestoreState state = new RestoreState(
+                isUnconfirmed,
+                isUnconfirmed ? loaded.mover.getProgress().problem() : null,
+                lastWriteIndex == context.getTable().confirmationIndex() && !hasServedAtVersion1);
+        if (!state.equals(restoreState)) {
+            if (state.problem() != null) {
+                LOGGER.warn("This restored cluster serves no slot yet: {}", state.problem());
+            }
+            router.setUnconfirmed(isUnconfirmed);
+            restoreState = state;
         }
     }
 
@@ -148,6 +195,18 @@ public final class SlotService implements MovePorts {
     @Override
     public void runInBackground(Runnable task) {
         readers.execute(task);
+    }
+
+    @Override
+    public List<String> listOtherClusters() {
+        return getFleet().listOtherNames();
+    }
+
+    @Override
+    public void fetchClaims(String cluster, Consumer<@Nullable SlotClaims> callback) {
+        var _ = CompletableFuture.supplyAsync(this::getSender, Thread::startVirtualThread)
+                .thenCompose(created -> created.fetchClaims(cluster))
+                .whenComplete((claims, _) -> scheduleTask(0, () -> callback.accept(claims)));
     }
 
     /** The first call loads classes and TLS files, so it must not run on the replica's thread. */

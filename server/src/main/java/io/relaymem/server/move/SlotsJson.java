@@ -18,11 +18,14 @@ import java.util.Locale;
 final class SlotsJson {
     private SlotsJson() {}
 
-    static String renderTable(SlotTable table, long index, MemoryEngine engine, SlotMover.Progress progress) {
+    static String renderTable(
+            SlotTable table, long index, MemoryEngine engine, SlotMover.Progress progress, boolean isUnconfirmed) {
         ObjectNode body = JsonNodeFactory.instance
                 .objectNode()
                 .put("cluster", table.clusterName())
-                .put("index", index);
+                .put("index", index)
+                .put("unconfirmed", isUnconfirmed)
+                .put("problem", progress.problem());
         ArrayNode ranges = body.putArray("ranges");
         for (SlotEntries.Run run : table.entries().getRuns()) {
             SlotEntry entry = run.entry();

@@ -6,6 +6,7 @@ import io.relaymem.engine.EngineStatistics;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.move.RestoreState;
 import io.relaymem.server.security.CredentialStatus;
 import io.relaymem.server.security.TokenStatus;
 
@@ -23,6 +24,7 @@ public record NodeReport(
         EngineStatistics engine,
         Settings settings,
         SlotTable slotTable,
+        RestoreState restoreState,
         long fileMaxMemoryBytes,
         TokenStatus tokens,
         CredentialStatus credentials,
@@ -37,6 +39,7 @@ public record NodeReport(
                 engine,
                 settings,
                 slotTable,
+                restoreState,
                 fileMaxMemoryBytes,
                 tokens,
                 credentials,

@@ -12,6 +12,7 @@ import io.relaymem.consensus.view.RestoreStatus;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.SettingsChange;
+import io.relaymem.server.move.RestoreState;
 import io.relaymem.server.zone.Zones;
 import java.util.HexFormat;
 import java.util.List;
@@ -66,7 +67,7 @@ public final class StatusJson {
                 .put("offset_ms", report.progress().clock().offsetMs())
                 .put("cluster_offset_ms", report.progress().clock().clusterOffsetMs());
         putRecovery(status.putObject("recovery"), report);
-        putRestore(status, report.progress().restore());
+        putRestore(status, report.progress().restore(), report.restoreState());
         putAddresses(status.putArray("nodes"), report.config().nodes());
         putMembership(status.putObject("membership"), report.progress().membership());
         status.put("membership_revision", report.progress().membership().revision())
@@ -161,7 +162,7 @@ public final class StatusJson {
         }
     }
 
-    private static void putRestore(ObjectNode status, @Nullable RestoreStatus restore) {
+    private static void putRestore(ObjectNode status, @Nullable RestoreStatus restore, RestoreState state) {
         if (restore == null) {
             status.putNull("restore");
         } else {
@@ -169,7 +170,9 @@ public final class StatusJson {
                     .put("backup_id", restore.backupId())
                     .put("backup_index", restore.backupIndex())
                     .put("first_index", restore.firstIndex() == 0 ? null : Long.valueOf(restore.firstIndex()))
-                    .put("unchanged", restore.unchanged());
+                    .put("unchanged", restore.unchanged() || state.isLastWrite())
+                    .put("slots_unconfirmed", state.isUnconfirmed())
+                    .put("problem", state.problem());
         }
     }
 

@@ -3,6 +3,7 @@ package io.relaymem.simulator.fleet;
 import io.relaymem.engine.move.MoveCodec;
 import io.relaymem.engine.move.MoveCommand;
 import io.relaymem.engine.move.MoveStatus;
+import io.relaymem.server.move.SlotClaims;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.event.SeededRandom;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ public final class MoveNetwork {
     private final Set<Link> blockedLinks = new HashSet<>();
     private final List<SentCommand> sentCommands = new ArrayList<>();
     private int lossRate;
+    private BiConsumer<String, Runnable> queryInterceptor = (_, query) -> query.run();
     private Predicate<MoveCommand> losesCommand = _ -> false;
     private Predicate<MoveCommand> losesAnswer = _ -> false;
 
@@ -65,14 +68,8 @@ public final class MoveNetwork {
 
     void sendCommand(String source, String target, byte[] encoded, Consumer<@Nullable MoveStatus> callback) {
         MoveCommand command = Objects.requireNonNull(MoveCodec.decode(ByteBuffer.wrap(encoded)));
-        AtomicBoolean isAnswered = new AtomicBoolean();
-        Consumer<@Nullable MoveStatus> answer = status -> {
-            if (!isAnswered.getAndSet(true)) {
-                callback.accept(status);
-            }
-        };
+        Consumer<@Nullable MoveStatus> answer = addTimeout(callback);
         sentCommands.add(new SentCommand(target, command, () -> deliverCommand(target, encoded, _ -> {})));
-        fleet.getEvents().scheduleEvent(TIMEOUT_NANOS, () -> answer.accept(null));
         if (!losesCommand.test(command)) {
             transmitMessage(
                     new Link(source, target),
@@ -82,6 +79,34 @@ public final class MoveNetwork {
                         }
                     }));
         }
+    }
+
+    void fetchClaims(String sender, String receiver, Consumer<@Nullable SlotClaims> callback) {
+        Consumer<@Nullable SlotClaims> answer = addTimeout(callback);
+        Runnable query = () -> transmitMessage(new Link(sender, receiver), () -> {
+            FleetMember member = fleet.getMember(receiver);
+            member.movers()
+                    .readClaims(
+                            member.drawLeader(),
+                            claims -> transmitMessage(new Link(receiver, sender), () -> answer.accept(claims)));
+        });
+        queryInterceptor.accept(receiver, query);
+    }
+
+    /** {@code interceptor} gets the receiver of each query for claims, and an action that sends it. */
+    public void interceptQueries(BiConsumer<String, Runnable> interceptor) {
+        queryInterceptor = interceptor;
+    }
+
+    private <T> Consumer<@Nullable T> addTimeout(Consumer<@Nullable T> callback) {
+        AtomicBoolean isAnswered = new AtomicBoolean();
+        Consumer<@Nullable T> answer = result -> {
+            if (!isAnswered.getAndSet(true)) {
+                callback.accept(result);
+            }
+        };
+        fleet.getEvents().scheduleEvent(TIMEOUT_NANOS, () -> answer.accept(null));
+        return answer;
     }
 
     private void deliverCommand(String target, byte[] encoded, Consumer<@Nullable MoveStatus> callback) {

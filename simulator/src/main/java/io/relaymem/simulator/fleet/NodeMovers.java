@@ -6,13 +6,17 @@ import io.relaymem.engine.move.MoveStatus;
 import io.relaymem.server.move.MoveContext;
 import io.relaymem.server.move.MovePorts;
 import io.relaymem.server.move.MoveReceiver;
+import io.relaymem.server.move.SlotClaims;
 import io.relaymem.server.move.SlotMover;
 import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.storage.RecoveryDiagnosis;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +59,34 @@ public final class NodeMovers implements ClusterObserver {
         callProcess(node, ports -> ports.receiver.receiveCommand(command, callback));
     }
 
+    /** See {@link SlotMover#skipClusters}. */
+    public void skipClusters(SimulatedNode node, Set<String> names, boolean areLost) {
+        callProcess(node, ports -> ports.mover.skipClusters(names, areLost));
+    }
+
+    /** Returns whether the server of the running {@code node} would refuse data requests. */
+    public boolean isUnconfirmed(SimulatedNode node) {
+        return Objects.requireNonNull(portsByNode.get(node)).context.isUnconfirmed();
+    }
+
+    /** Returns why the running {@code node} repeats its present step, or null. */
+    public @Nullable String getProblem(SimulatedNode node) {
+        return Objects.requireNonNull(portsByNode.get(node)).mover.getProgress().problem();
+    }
+
+    /** Commits an entry without an effect, which stands for the server's read barrier. */
+    void readClaims(SimulatedNode node, Consumer<@Nullable SlotClaims> callback) {
+        callProcess(
+                node,
+                ports -> ports.context.submitCommand(
+                        new MoveCommand.FinishPurge(-1),
+                        status -> callback.accept(
+                                status == null
+                                        ? null
+                                        : SlotClaims.fromTable(
+                                                ports.context.getInitializedTable(), ports.context.isUnconfirmed()))));
+    }
+
     private void callProcess(SimulatedNode node, Consumer<ProcessPorts> call) {
         ProcessPorts ports = portsByNode.get(node);
         if (ports != null) {
@@ -70,8 +102,13 @@ public final class NodeMovers implements ClusterObserver {
 
         ProcessPorts(SimulatedNode node) {
             this.node = node;
-            this.context =
-                    new MoveContext(node.getNodeId(), node.getReplica(), node.getEngine(), this, fleet.getLimits());
+            this.context = new MoveContext(
+                    node.getNodeId(),
+                    new MoveCommand.Initialize(clusterName, fleet.getConfiguredSlots(clusterName)),
+                    node.getReplica(),
+                    node.getEngine(),
+                    this,
+                    fleet.getLimits());
             this.mover = new SlotMover(context);
             this.receiver = new MoveReceiver(context);
         }
@@ -103,6 +140,20 @@ public final class NodeMovers implements ClusterObserver {
         @Override
         public void runInBackground(Runnable task) {
             scheduleTask(cluster.getRandom().drawDuration(cluster.getSettings().backgroundLatencyNanos()), task);
+        }
+
+        @Override
+        public List<String> listOtherClusters() {
+            return fleet.getMembers().stream()
+                    .map(FleetMember::name)
+                    .filter(name -> !name.equals(clusterName))
+                    .toList();
+        }
+
+        @Override
+        public void fetchClaims(String target, Consumer<@Nullable SlotClaims> callback) {
+            fleet.getNetwork()
+                    .fetchClaims(clusterName, target, claims -> scheduleTask(0, () -> callback.accept(claims)));
         }
 
         @Override

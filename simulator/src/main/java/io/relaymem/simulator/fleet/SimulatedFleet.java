@@ -7,14 +7,20 @@ import io.relaymem.engine.move.MoveStatus;
 import io.relaymem.engine.move.SlotState;
 import io.relaymem.server.move.MoveLimits;
 import io.relaymem.simulator.cluster.ClusterSettings;
+import io.relaymem.simulator.cluster.CrashKind;
+import io.relaymem.simulator.cluster.SimulatedBackup;
 import io.relaymem.simulator.cluster.SimulatedCluster;
+import io.relaymem.simulator.cluster.SimulatedNode;
+import io.relaymem.simulator.cluster.SimulatedRestore;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.event.SeededRandom;
 import io.relaymem.simulator.invariant.FleetHistory;
 import io.relaymem.simulator.script.Script;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -26,6 +32,7 @@ public final class SimulatedFleet implements AutoCloseable {
     private final MoveNetwork network;
     private final FleetHistory history = new FleetHistory();
     private final List<FleetMember> members = new ArrayList<>();
+    private final Map<String, BitSet> configuredSlots = new HashMap<>();
 
     public SimulatedFleet(SeededRandom random, MoveLimits limits) {
         this.random = random;
@@ -46,8 +53,30 @@ public final class SimulatedFleet implements AutoCloseable {
         return member;
     }
 
+    /** Stops the nodes of {@code member} for good. Its writes may be lost, so only the owners of the slots are checked from now on. */
+    public void loseCluster(FleetMember member) {
+        member.getCluster().getNodes().stream()
+                .filter(SimulatedNode::isRunning)
+                .forEach(node -> node.crashProcess(CrashKind.PROCESS));
+        history.discardCluster(member.name());
+    }
+
+    /** Replaces a lost cluster with one that starts from {@code backup}, and whose nodes campaign only when told to. */
+    public FleetMember restoreCluster(FleetMember lost, SimulatedBackup backup) {
+        SimulatedCluster cluster = new SimulatedCluster(lost.getCluster().getSettings(), random, events);
+        cluster.restoreBackup(SimulatedRestore.createAfter(lost.getCluster(), backup, EventQueue.SECOND));
+        NodeMovers movers = new NodeMovers(this, lost.name(), cluster);
+        cluster.addObserver(movers);
+        FleetMember member = new FleetMember(lost.name(), new Script(cluster), movers);
+        history.observeCluster(lost.name(), cluster);
+        members.set(members.indexOf(lost), member);
+        lost.script().close();
+        return member;
+    }
+
     /** Commits the first slot table of {@code member}, which must have a leader. It precedes all writes. */
     public void initializeSlots(FleetMember member, BitSet slots) {
+        getConfiguredSlots(member.name()).or(slots);
         MoveStatus status = member.commitCommand(new MoveCommand.Initialize(member.name(), slots));
         member.script().requireStep("the slot table is initialized", status == MoveStatus.OK);
     }
@@ -106,6 +135,10 @@ public final class SimulatedFleet implements AutoCloseable {
 
     public FleetHistory getHistory() {
         return history;
+    }
+
+    BitSet getConfiguredSlots(String name) {
+        return configuredSlots.computeIfAbsent(name, _ -> new BitSet());
     }
 
     MoveLimits getLimits() {

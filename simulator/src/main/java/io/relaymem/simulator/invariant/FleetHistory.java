@@ -58,6 +58,8 @@ public final class FleetHistory {
     private final Map<String, NavigableMap<Long, SlotTable>> tablesByCluster = new TreeMap<>();
 
     private final BitSet assignedSlots = new BitSet();
+    private final List<SimulatedCluster> clusters = new ArrayList<>();
+    private boolean hasLostCluster;
     private long fenceCount;
     private long movedRetryCount;
 
@@ -81,7 +83,17 @@ public final class FleetHistory {
                 .forEach(cluster::removeObservers);
         tablesByCluster.put(name, new TreeMap<>(Map.of(0L, SlotTable.UNINITIALIZED)));
         cluster.addObserver(new OneOwnerPerSlot(name, cluster));
-        cluster.addObserver(new FreshFleetRecalls(this, name));
+        clusters.add(cluster);
+        if (!hasLostCluster) {
+            cluster.addObserver(new FreshFleetRecalls(this, name));
+        }
+    }
+
+    /** Takes the slots of {@code name} from it. The models cannot undo its writes, so they check nothing any more. */
+    public void discardCluster(String name) {
+        hasLostCluster = true;
+        clusters.forEach(cluster -> cluster.removeObservers(FreshFleetRecalls.class));
+        tablesByCluster.put(name, new TreeMap<>(Map.of(0L, SlotTable.UNINITIALIZED)));
     }
 
     /** Returns the table after the latest entry that any node of {@code cluster} has applied. */
@@ -153,6 +165,14 @@ public final class FleetHistory {
             SlotTable previous = getTable(name);
             SlotTable table = node.getEngine().getSlotTable();
             wallOffsetMs = entry.type() == EntryType.WALL_OFFSET ? entry.key() : wallOffsetMs;
+            if (table.isUnconfirmed(node.getReplica()
+                    .getState()
+                    .getApplied()
+                    .getNumbering()
+                    .origin()
+                    .backupIndex())) {
+                return;
+            }
             if (table != previous) {
                 getTables(name).put(entry.index(), table);
                 checkOwners();
@@ -160,6 +180,9 @@ public final class FleetHistory {
                         .filter(incoming ->
                                 table.isOwned(incoming.move().slots().nextSetBit(0)))
                         .count();
+            }
+            if (hasLostCluster) {
+                return;
             }
             if (table.isInitialized()) {
                 namespaces.values().forEach(namespace -> applyEntry(namespace, entry, previous, table));
@@ -183,7 +206,7 @@ public final class FleetHistory {
             }
             ownedSlots.or(sealedSlots);
             assignedSlots.or(ownedSlots);
-            if (!assignedSlots.equals(ownedSlots)) {
+            if (!hasLostCluster && !assignedSlots.equals(ownedSlots)) {
                 throw createViolation(name + " has given up a slot that no other cluster owns");
             }
         }

@@ -16,6 +16,10 @@ import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.SlotReader;
 import io.relaymem.engine.WriteCodec;
 import io.relaymem.engine.WriteStatus;
+import io.relaymem.engine.format.Command;
+import io.relaymem.engine.move.EntryPosition;
+import io.relaymem.engine.move.Move;
+import io.relaymem.engine.move.MoveCodec;
 import io.relaymem.engine.move.MoveCommand;
 import io.relaymem.engine.move.MoveStatus;
 import io.relaymem.engine.move.SlotState;
@@ -33,7 +37,9 @@ import io.relaymem.simulator.model.Memory;
 import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.network.MessageFilter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -391,6 +397,37 @@ class SlotMoveTest {
     }
 
     @Test
+    void requestIdsOfTheFirstReleaseAreRefusedByTheTarget() {
+        byte[] command = WriteCodec.encode(
+                Requests.createWrite(NAMESPACE, "r1", Requests.createRemember("a", "text", Operation.NO_TTL)));
+        byte[] releasedCommand = command.clone();
+        releasedCommand[0] = Command.VERSION_2;
+        BitSet slots = new BitSet();
+        slots.set(MoveScript.SLOT);
+        Move move = new Move(1, 1, "c1", "c2", slots);
+        try (MemoryEngine source = new MemoryEngine(ClusterSettings.DEFAULT.engine());
+                MemoryEngine target = new MemoryEngine(ClusterSettings.DEFAULT.engine());
+                SlotReader reader = source.openSlotReader(slots)) {
+            applyCommand(source, releasedCommand);
+            byte[] settings = target.encodeSettings(2);
+            target.applySettings(1, ByteBuffer.wrap(settings), 0, settings.length);
+            applyCommand(target, MoveCodec.encode(new MoveCommand.Initialize("c2", new BitSet())));
+            applyCommand(target, MoveCodec.encode(new MoveCommand.Begin(move, new EntryPosition(0, 0, 0), 0, 0)));
+
+            ByteBuffer frames = reader.exportChunk(0, 0, 100_000).frames();
+            applyCommand(target, MoveCodec.encode(new MoveCommand.Chunk(1, 0, 0, 0, null, frames)));
+
+            List<Long> chunkCounts = new ArrayList<>(Collections.nCopies(EngineState.PARTITION_COUNT, 0L));
+            chunkCounts.set(0, 1L);
+            applyCommand(
+                    target,
+                    MoveCodec.encode(
+                            new MoveCommand.Fence(move, chunkCounts, new EntryPosition(0, 0, 0), false, 0, List.of())));
+            assertThat(applyCommand(target, command)).isEqualTo(WriteStatus.REQUEST_ID_EXPIRED.getCode());
+        }
+    }
+
+    @Test
     void snapshotKeepsEvictedIdsOfAPartitionWithoutResults() {
         ClusterSettings settings = ClusterSettings.DEFAULT
                 .withEngine(ClusterSettings.DEFAULT
@@ -498,6 +535,11 @@ class SlotMoveTest {
         script.source.script().getNetwork().interceptMessages(MessageFilter.ALL.from(1));
         script.waitForState(script.target, SlotState.OWNED);
         script.commitRemember(script.target, "b");
+    }
+
+    private static int applyCommand(MemoryEngine engine, byte[] command) {
+        return engine.applyWrite(1, engine.getAppliedIndex() + 1, 0, ByteBuffer.wrap(command), 0, command.length)
+                .status();
     }
 
     private static void repeatCommands(MoveScript script, Class<? extends MoveCommand> type) {
