@@ -145,7 +145,11 @@ class UsageCommandTest {
 
         client.write("each/{a}", Change.forget("m1"));
         rememberText("each/{a}", "m2", 1_500);
-        runCommand("quota", "remove", "--prefix=each/").requireOutput();
+        assertThat(runCommand("quota", "remove", "--prefix=each").errorOutput())
+                .contains("no quota has the prefix \"each\"");
+        ProgramResult removal = runCommand("quota", "remove", "--prefix=each/");
+        removal.requireOutput();
+        assertThat(removal.errorOutput()).doesNotContain("no quota");
         rememberText("each/{b}", "m2", 1_500);
     }
 

@@ -2,6 +2,7 @@ package io.relaymem.cli.usage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.relaymem.cli.option.ByteSizeConverter;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.client.Quota;
@@ -63,7 +64,13 @@ public final class QuotaCommand {
             @Mixin CredentialOptions credentials,
             @Mixin ReportOutput output) {
         JsonNode body = FleetQuotas.createChange(prefix, null, null).put("remove", true);
-        printQuotas(selection.listAdmins(credentials), cluster -> cluster.postCommand("/v1/quota", body), output);
+        List<ClusterAdmin> clusters = selection.listAdmins(credentials);
+        boolean isKnown = ClusterAdmin.mapClusters(clusters, cluster -> cluster.fetchJson("/v1/quotas")).stream()
+                .anyMatch(reply -> reply.findValuesAsText("prefix").contains(prefix));
+        printQuotas(clusters, cluster -> cluster.postCommand("/v1/quota", body), output);
+        if (!isKnown) {
+            output.printWarning("no quota has the prefix " + TextNode.valueOf(prefix) + ", so nothing was removed");
+        }
     }
 
     @Command(name = "list", description = "Lists the quotas, with the highest total of any cluster.")
