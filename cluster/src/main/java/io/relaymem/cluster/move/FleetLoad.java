@@ -10,9 +10,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
+import org.jspecify.annotations.Nullable;
 
 /** The bytes of each hash slot of a fleet, its requests in the last minute, and the clusters that could take it. */
 public final class FleetLoad {
+    /** The age of the oldest request that a node reports. */
+    private static final long MAX_COUNT_AGE_MS = 65_000;
+
     /**
      * One cluster.
      *
@@ -30,14 +35,34 @@ public final class FleetLoad {
         this.requestsBySlot = requestsBySlot;
     }
 
-    /** Asks every serving node. The requests of a slot that has just moved are known to both of its clusters. */
+    /**
+     * Asks every serving node. The requests of a slot that has just moved are known to both of its clusters. A restart loses a node's
+     * counts, so those of all nodes cover only the time since the last one.
+     */
     public static FleetLoad measureLoad(List<ClusterAdmin> clusters) {
+        LongAccumulator lowestUptimeMs = new LongAccumulator(Math::min, Long.MAX_VALUE);
+        FleetLoad load = measureLoad(clusters, null, lowestUptimeMs);
+        return lowestUptimeMs.get() > MAX_COUNT_AGE_MS
+                ? load
+                : measureLoad(clusters, lowestUptimeMs.get(), lowestUptimeMs);
+    }
+
+    private static FleetLoad measureLoad(
+            List<ClusterAdmin> clusters, @Nullable Long maxAgeMs, LongAccumulator lowestUptimeMs) {
         long[] bytesBySlot = new long[HashSlots.SLOT_COUNT];
         long[] requestsBySlot = new long[HashSlots.SLOT_COUNT];
         List<Member> members = ClusterAdmin.mapClusters(clusters, cluster -> {
             BitSet slots = SlotReport.fetchReport(cluster).getOwnedSlots();
-            List<JsonNode> replies =
-                    cluster.postToServingNodes("/v1/usage/slots", JsonNodeFactory.instance.objectNode());
+            List<JsonNode> replies = cluster.postToServingNodes(
+                    "/v1/usage/slots",
+                    JsonNodeFactory.instance
+                            .objectNode()
+                            .put("max_age_ms", maxAgeMs)
+                            .removeNulls());
+            if (!slots.isEmpty()) {
+                replies.forEach(reply ->
+                        lowestUptimeMs.accumulate(reply.path("uptime_ms").asLong()));
+            }
             synchronized (requestsBySlot) {
                 slots.stream()
                         .forEach(slot -> bytesBySlot[slot] =

@@ -42,8 +42,9 @@ record UsageEndpoints(StatusSource statusSource) {
     }
 
     void reportSlots(HttpExchange exchange, byte[] body) {
-        var _ = CommandParameters.parseBody(body, Map.of());
-        sendResult(exchange, getService().reportSlots());
+        CommandParameters parameters =
+                CommandParameters.parseBody(body, Map.of("max_age_ms", CommandParameters.Type.INTEGER));
+        sendResult(exchange, getService().reportSlots(parameters.findLong("max_age_ms")));
     }
 
     void listOutdatedClients(HttpExchange exchange, byte[] body) {

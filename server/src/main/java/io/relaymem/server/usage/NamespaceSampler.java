@@ -63,8 +63,14 @@ public final class NamespaceSampler {
         listRecentPeriods(nowNanos).forEach(period -> period.countsByName.forEach(visitor));
     }
 
-    void visitSlots(long nowNanos, BiConsumer<Integer, Long> visitor) {
-        listRecentPeriods(nowNanos).forEach(period -> period.countsBySlot.forEach(visitor));
+    /** Of a period that began over {@code maxAgeNanos} ago, it passes the share that is younger. */
+    void visitSlots(long nowNanos, long maxAgeNanos, BiConsumer<Integer, Long> visitor) {
+        for (Period period : listRecentPeriods(nowNanos)) {
+            long ageNanos = nowNanos - period.startNanos;
+            double share =
+                    1 - Math.clamp((double) (ageNanos - maxAgeNanos) / Math.clamp(ageNanos, 1, PERIOD_NANOS), 0, 1);
+            period.countsBySlot.forEach((slot, count) -> visitor.accept(slot, Math.round(share * count)));
+        }
     }
 
     private synchronized List<Period> listRecentPeriods(long nowNanos) {

@@ -24,6 +24,7 @@ import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.request.ClusterBarrier;
 import io.relaymem.server.request.Refusals;
 import io.relaymem.server.request.ReplicaGateway;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -93,19 +95,24 @@ public final class UsageService {
         });
     }
 
-    /** Reports the bytes of each hash slot, and the requests for it that this node received in the last minute. */
-    public CompletableFuture<String> reportSlots() {
+    /** Reports the bytes of each hash slot, and the requests for it that this node received in the last minute, or within {@code maxAgeMs}. */
+    public CompletableFuture<String> reportSlots(@Nullable Long maxAgeMs) {
+        if (maxAgeMs != null && maxAgeMs < 0) {
+            throw RequestErrors.createInvalid("max_age_ms must not be negative, got " + maxAgeMs);
+        }
+        long maxAgeNanos = maxAgeMs == null ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.toNanos(maxAgeMs);
         return runReport(() -> {
             long[] bytes = new long[HashSlots.SLOT_COUNT];
             long[] requests = new long[HashSlots.SLOT_COUNT];
             replica.getEngine()
                     .scanUsage(new byte[0], usage -> bytes[HashSlots.computeSlot(usage.name())] += usage.bytes());
-            samplers.forEach(
-                    sampler -> sampler.visitSlots(MonotonicClock.getNanos(), (slot, count) -> requests[slot] += count));
+            samplers.forEach(sampler -> sampler.visitSlots(
+                    MonotonicClock.getNanos(), maxAgeNanos, (slot, count) -> requests[slot] += count));
             return JsonNodeFactory.instance
                     .objectNode()
                     .putPOJO("bytes", bytes)
                     .putPOJO("requests", requests)
+                    .put("uptime_ms", ManagementFactory.getRuntimeMXBean().getUptime())
                     .toString();
         });
     }

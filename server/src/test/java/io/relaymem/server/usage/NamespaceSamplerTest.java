@@ -27,6 +27,18 @@ class NamespaceSamplerTest {
     }
 
     @Test
+    void slotCountsCoverOnlyTheRequestedAge() {
+        for (int i = 0; i < 4_000; i++) {
+            recordRequest("n", i * SECOND_NANOS / 100);
+        }
+        AtomicLong sum = new AtomicLong();
+
+        sampler.visitSlots(40 * SECOND_NANOS, 13 * SECOND_NANOS, (_, count) -> sum.addAndGet(count));
+
+        assertThat(sum).hasValue(1_300);
+    }
+
+    @Test
     void estimatesBusyNamespacesOfPeriodicTrafficAmongMillionsInBoundedMemory() {
         int requestCount = 4_000_000;
         for (int i = 0; i < requestCount; i++) {
@@ -35,7 +47,7 @@ class NamespaceSamplerTest {
 
         Map<String, Long> counts = readCounts(20 * SECOND_NANOS);
         AtomicLong slotSum = new AtomicLong();
-        sampler.visitSlots(20 * SECOND_NANOS, (_, count) -> slotSum.addAndGet(count));
+        sampler.visitSlots(20 * SECOND_NANOS, Long.MAX_VALUE, (_, count) -> slotSum.addAndGet(count));
         assertThat(counts.get("eighth")).isCloseTo(requestCount / 8, withinPercentage(10));
         assertThat(counts.get("rare")).isCloseTo(requestCount / 128, withinPercentage(30));
         assertThat(counts).hasSizeLessThan(2 * NamespaceSampler.MAX_NAMES_PER_PERIOD);
