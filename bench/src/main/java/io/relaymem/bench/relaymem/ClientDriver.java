@@ -25,6 +25,7 @@ import io.relaymem.client.core.Protocol;
 import io.relaymem.client.core.RecallReply;
 import java.net.SocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,11 @@ final class ClientDriver implements Driver {
         refresher = LayoutRefresher.startRefresher(List.of(), clusters, options, new KnownClusters());
         core.followLayout(refresher);
         return this;
+    }
+
+    /** Returns the latest layout that {@link #followLayout} has found, also after {@link #close}. */
+    List<ClusterLayout> getClusters() {
+        return Objects.requireNonNull(refresher).getClusters();
     }
 
     private Channel createChannel() {

@@ -1,5 +1,6 @@
 package io.relaymem.bench.relaymem;
 
+import com.google.common.base.Suppliers;
 import io.netty.channel.EventLoop;
 import io.relaymem.api.Credentials;
 import io.relaymem.bench.BenchException;
@@ -22,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +32,15 @@ public class EndpointTarget implements Target {
     private static final int DELETION_CONCURRENCY = 256;
 
     private final ClientOptions options;
-    private final List<ClusterLayout> clusters;
     private final Map<ClientOptions, RelaymemClient> sharedClients = new ConcurrentHashMap<>();
+
+    /** The layout of the latest driver, because the fleet may change during a run. */
+    private volatile Supplier<List<ClusterLayout>> layout;
 
     public EndpointTarget(List<InetSocketAddress> addresses, Credentials credentials) {
 
         options = ClientOptions.DEFAULTS.withCredentials(credentials);
-        clusters = Discovery.discoverClusters(addresses, options);
+        layout = Suppliers.ofInstance(Discovery.discoverClusters(addresses, options));
     }
 
     final ClientOptions getOptions() {
@@ -44,7 +48,7 @@ public class EndpointTarget implements Target {
     }
 
     final List<ClusterLayout> getClusters() {
-        return clusters;
+        return layout.get();
     }
 
     @Nullable
@@ -65,7 +69,8 @@ public class EndpointTarget implements Target {
     @Override
     public Driver openDriver(EventLoop loop, DriverOptions driverOptions) {
 
-        return new ClientDriver(
+        List<ClusterLayout> clusters = getClusters();
+        ClientDriver driver = new ClientDriver(
                         loop,
                         clusters,
                         options.credentials(),
@@ -73,12 +78,15 @@ public class EndpointTarget implements Target {
                         findZone(driverOptions),
                         RespProtocol::new)
                 .followLayout(clusters);
+        layout = driver::getClusters;
+        return driver;
     }
 
     @Override
     public Driver openPlainDriver(EventLoop loop, DriverOptions driverOptions, int clientCount) {
-        if (clusters.size() > 1) {
-            throw new BenchException("client=plain needs one cluster, but the fleet has " + clusters.size());
+        if (getClusters().size() > 1) {
+            throw new BenchException("client=plain needs one cluster, but the fleet has "
+                    + getClusters().size());
         }
         return PlainDriver.connectClients(
                 loop, listRemoteNodes(), options.credentials(), clientCount, findZone(driverOptions));
@@ -86,8 +94,8 @@ public class EndpointTarget implements Target {
 
     @Override
     public Driver openApiDriver(EventLoop loop, DriverOptions driverOptions) {
-        ClientOptions clientOptions =
-                ClientDriver.createOptions(clusters, options.credentials(), driverOptions, findZone(driverOptions));
+        ClientOptions clientOptions = ClientDriver.createOptions(
+                getClusters(), options.credentials(), driverOptions, findZone(driverOptions));
         if (!driverOptions.shared()) {
             RelaymemClient client = connectClient(clientOptions);
             return new ApiDriver(loop, client, client::close);
@@ -118,7 +126,9 @@ public class EndpointTarget implements Target {
 
     @Override
     public List<InetSocketAddress> listRemoteNodes() {
-        return clusters.stream().flatMap(cluster -> cluster.nodes().stream()).toList();
+        return getClusters().stream()
+                .flatMap(cluster -> cluster.nodes().stream())
+                .toList();
     }
 
     @Override

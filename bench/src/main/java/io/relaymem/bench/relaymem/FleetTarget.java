@@ -19,6 +19,7 @@ import io.relaymem.cluster.fleet.FleetMigration;
 import io.relaymem.cluster.fleet.MigrationPolicy;
 import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.consensus.view.Phase;
+import io.relaymem.server.config.FleetMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -79,7 +80,7 @@ public final class FleetTarget implements Target {
 
     @Override
     public List<Long> getProcessIds() {
-        return members.stream()
+        return listPresentMembers().stream()
                 .flatMap(member -> member.target().getProcessIds().stream())
                 .toList();
     }
@@ -125,7 +126,7 @@ public final class FleetTarget implements Target {
     /** Returns the sum over all clusters, which an election in any of them increases. */
     @Override
     public Optional<Long> findEpoch() {
-        return applyToMembers(members, member -> member.target().findEpoch()).stream()
+        return applyToMembers(listPresentMembers(), member -> member.target().findEpoch()).stream()
                 .flatMap(Optional::stream)
                 .reduce(Long::sum);
     }
@@ -133,7 +134,7 @@ public final class FleetTarget implements Target {
     @Override
     public ReplicaComparison compareReplicas() {
         return ReplicaComparison.findWorst(
-                applyToMembers(members, member -> member.target().compareReplicas()));
+                applyToMembers(listPresentMembers(), member -> member.target().compareReplicas()));
     }
 
     @Override
@@ -147,6 +148,14 @@ public final class FleetTarget implements Target {
     @Override
     public void close() {
         undoFaults();
+    }
+
+    /** Omits the clusters that have been removed during the run. */
+    private List<Member> listPresentMembers() {
+        FleetMap map = fleet.readMap();
+        return members.stream()
+                .filter(member -> map.findCluster(member.getName()).isPresent())
+                .toList();
     }
 
     private void undoFaults() {
@@ -180,14 +189,14 @@ public final class FleetTarget implements Target {
 
     /** Prefers clusters without an earlier fault, and among them those that the migration reaches next. */
     private List<Member> selectFaultMembers() {
-        List<Member> intact = members.stream()
+        List<Member> intact = listPresentMembers().stream()
                 .filter(member -> !faultedMembers.contains(member))
                 .toList();
         List<Phase> phases = applyToMembers(intact, Member::queryPhase);
         Stream<Member> unmigrated = IntStream.range(0, intact.size())
                 .filter(index -> phases.get(index).compareTo(Phase.RAFT) < 0)
                 .mapToObj(intact::get);
-        List<Member> selection = Stream.of(unmigrated, intact.stream(), members.stream())
+        List<Member> selection = Stream.of(unmigrated, intact.stream(), listPresentMembers().stream())
                 .flatMap(Function.identity())
                 .distinct()
                 .limit(Math.ceilDiv(members.size(), CLUSTERS_PER_FAULT))

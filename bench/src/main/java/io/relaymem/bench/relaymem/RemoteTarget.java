@@ -5,6 +5,7 @@ import io.relaymem.bench.spi.ClientZone;
 import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.spi.Sharding;
+import io.relaymem.client.core.Discovery;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +35,7 @@ public final class RemoteTarget extends EndpointTarget {
 
     @Override
     public ReplicaComparison compareReplicas() {
-        return clusters.compareReplicas();
+        return new RemoteClusters(Discovery.discoverClusters(listRemoteNodes(), getOptions()), getOptions())
+                .compareReplicas();
     }
 }
