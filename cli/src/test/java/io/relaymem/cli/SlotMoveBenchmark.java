@@ -9,11 +9,16 @@ import io.relaymem.client.Change;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
+import io.relaymem.cluster.delay.DelayedNetwork;
 import io.relaymem.cluster.fleet.ClusterAdmin;
+import io.relaymem.cluster.support.Polling;
+import io.relaymem.cluster.support.Programs;
 import io.relaymem.consensus.view.Phase;
 import io.relaymem.server.config.LoopSizing;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +31,7 @@ import org.HdrHistogram.Recorder;
 
 /**
  * Moves a quarter of the slots back and forth between two local clusters, under an open-loop load whose recalls are checked. The
- * arguments are the megabytes in those slots, the requests per second, and the rate limit of each move in MB/s, 0 for none.
+ * arguments are the megabytes in those slots, the requests per second, and the steps. A step is the rate limit of a move in MB/s, 0 for none, or a {@code cluster} command for the owner of those slots, in which LEADER stands for the id of its leader.
  */
 public final class SlotMoveBenchmark {
     private static final int MOVING_SLOT_COUNT = HashSlots.SLOT_COUNT / 4;
@@ -74,9 +79,15 @@ public final class SlotMoveBenchmark {
             benchmark.printReport("warm-up");
             Thread.sleep(2_000);
             benchmark.printReport("no move");
-            List<ClusterAdmin> clusters = fleet.listAdmins();
-            for (int i = 2; i < arguments.length; i++) {
-                benchmark.moveSlots(clusters.get(i % 2), clusters.get(1 - i % 2), Long.parseLong(arguments[i]));
+            int ownerIndex = 0;
+            for (String step : List.of(arguments).subList(2, arguments.length)) {
+                if (Character.isDigit(step.charAt(0))) {
+                    List<ClusterAdmin> clusters = fleet.listAdmins();
+                    benchmark.moveSlots(clusters.get(ownerIndex), clusters.get(1 - ownerIndex), Long.parseLong(step));
+                    ownerIndex = 1 - ownerIndex;
+                } else {
+                    benchmark.runCommand(fleet.getClusters().get(ownerIndex), step);
+                }
             }
         } finally {
             fleet.destroy();
@@ -180,6 +191,17 @@ public final class SlotMoveBenchmark {
                         table.get("last_failure")));
         Thread.sleep(Integer.getInteger("pauseMs", 1_000));
         printReport("pause");
+    }
+
+    private void runCommand(LocalCluster cluster, String step) {
+        String command = step.replace("LEADER", Integer.toString(cluster.waitForLeader(Duration.ofSeconds(10))));
+        Programs.runProgram(DelayedNetwork.buildJavaCommand(
+                Main.class,
+                List.of("cluster %s --dir=%s"
+                        .formatted(command, cluster.getDirectory())
+                        .split(" "))));
+        Polling.sleepMillis(300);
+        printReport(step);
     }
 
     private void printReport(String title) {
