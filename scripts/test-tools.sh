@@ -7,6 +7,7 @@ declare -rA DEBIAN_PACKAGE_BY_PROGRAM=(
   [faketime]=faketime
   [git]=git
   [ip]=iproute2
+  [nft]=nftables
   [mvn]=maven
   [node]=nodejs
   [npm]=npm

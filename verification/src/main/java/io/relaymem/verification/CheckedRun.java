@@ -11,6 +11,7 @@ import io.relaymem.verification.history.Event;
 import io.relaymem.verification.history.EventKind;
 import io.relaymem.verification.history.HistoryClock;
 import io.relaymem.verification.history.HistoryWriter;
+import io.relaymem.verification.workload.SchedulerMonitor;
 import io.relaymem.verification.workload.Workload;
 import io.relaymem.verification.workload.WorkloadCounters;
 import io.relaymem.verification.workload.WorkloadOptions;
@@ -72,6 +73,11 @@ public final class CheckedRun implements AutoCloseable {
         recordEvent(kind, List.of(nodeId), "");
     }
 
+    /** Records when the nodes get no CPU, until the result is closed. */
+    SchedulerMonitor monitorScheduler() {
+        return new SchedulerMonitor(cluster::getNodes, history::append);
+    }
+
     public void recordResult(ActionResult result) {
         history.append(result);
     }
@@ -126,6 +132,11 @@ public final class CheckedRun implements AutoCloseable {
 
     /** Records digest comparisons until one covers every node or finds a difference. */
     public void compareDigests() {
+        compareDigests(cluster, history);
+    }
+
+    /** Like {@link #compareDigests()}, for any cluster. */
+    public static void compareDigests(LocalCluster cluster, HistoryWriter history) {
         int nodeCount = cluster.getNodes().size();
         Polling.waitUntil("the digests of all nodes", RECOVERY_TIMEOUT, () -> {
             DigestReport report = cluster.checkDigests();

@@ -65,6 +65,12 @@ public final class FaultInjector {
                 EventKind.PAUSE,
                 List.of(nodeId),
                 "for %d of every %d ms".formatted(STARVATION_PAUSE_MS, 2 * STARVATION_PAUSE_MS));
+        starveNode(cluster, nodeId, durationMs);
+        run.recordEvent(EventKind.RESUME, nodeId);
+    }
+
+    /** Like {@link #starveNode(int, long)}, without a record. */
+    public static void starveNode(LocalCluster cluster, int nodeId, long durationMs) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (stopwatch.elapsed().toMillis() < durationMs) {
             cluster.pauseNode(nodeId);
@@ -72,7 +78,6 @@ public final class FaultInjector {
             cluster.resumeNode(nodeId);
             Polling.sleepMillis(STARVATION_PAUSE_MS);
         }
-        run.recordEvent(EventKind.RESUME, nodeId);
     }
 
     public Runnable isolateMinority(List<Integer> nodeIds) {

@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IORunnable;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,17 +55,38 @@ public final class ScenarioRunner {
     public RunResult runScenario(
             ClusterOptions clusterOptions, WorkloadOptions load, Scenario scenario, Consumer<HistoryRecord> observer)
             throws IOException {
+        return runRecording(
+                () -> {
+                    progress.accept("Starting five nodes in " + directory);
+                    try (LocalCluster cluster =
+                            LocalCluster.start(clusterDirectory, clusterOptions, scenario.getLaunchOptions())) {
+                        String failure = findFailure(() -> recordScenario(cluster, load, scenario));
+                        saveLogs(cluster, "");
+                        return failure;
+                    }
+                },
+                () -> {
+                    LocalCluster.findCluster(clusterDirectory).ifPresent(LocalCluster::destroy);
+                    scenario.deleteFiles();
+                },
+                observer);
+    }
+
+    /** Runs {@code recording}, which writes the history and returns the result of {@link #findFailure}. {@code cleanup} always follows it. */
+    public RunResult runRecording(
+            IOSupplier<@Nullable String> recording, IORunnable cleanup, Consumer<HistoryRecord> observer)
+            throws IOException {
         CountDownLatch destroyed = interruptOnShutdown();
         String failure;
         try {
-            progress.accept("Starting five nodes in " + directory);
-            try (LocalCluster cluster =
-                    LocalCluster.start(clusterDirectory, clusterOptions, scenario.getLaunchOptions())) {
-                failure = recordScenario(cluster, load, scenario);
-                saveLogs(cluster);
-            }
+            failure = recording.get();
         } finally {
-            destroyCluster(scenario);
+            // The interrupt of a shutdown must not abort the wait for the nodes' exit.
+            Thread.interrupted();
+            cleanup.run();
+            if (shuttingDown) {
+                deleteEvidence();
+            }
             destroyed.countDown();
         }
         progress.accept("Checking the recorded history");
@@ -82,13 +105,10 @@ public final class ScenarioRunner {
         }
     }
 
-    /** Returns why the scenario did not complete, or null. The history up to a failure is still worth checking. */
-    private @Nullable String recordScenario(LocalCluster cluster, WorkloadOptions load, Scenario scenario) {
-        try (CheckedRun run = CheckedRun.start(cluster, load, getHistoryFile())) {
-            scenario.runUnderLoad(cluster, run);
-            progress.accept("Resolving unknown outcomes, reading everything back from every node, comparing digests");
-            run.completeHistory();
-            scenario.runAfterLoad(cluster, run);
+    /** Returns why {@code scenario} did not complete, or null. The history up to a failure is still worth checking. */
+    public @Nullable String findFailure(Runnable scenario) {
+        try {
+            scenario.run();
             return null;
         } catch (ClusterException e) {
             if (shuttingDown) {
@@ -98,25 +118,32 @@ public final class ScenarioRunner {
         }
     }
 
-    private void saveLogs(LocalCluster cluster) throws IOException {
+    /** Keeps the nodes' statuses and logs, in files whose names start with {@code prefix}. */
+    public void saveLogs(LocalCluster cluster, String prefix) throws IOException {
         List<String> statuses = cluster.getStatuses().stream()
                 .map(status -> status.json().toString())
                 .toList();
-        evidenceFiles.add(Files.write(directory.resolve("final-status.jsonl"), statuses));
+        evidenceFiles.add(Files.write(directory.resolve(prefix + "final-status.jsonl"), statuses));
         for (int nodeId : cluster.getNodeIds()) {
-            evidenceFiles.add(Files.copy(cluster.getLogFile(nodeId), directory.resolve("node-" + nodeId + ".log")));
-            evidenceFiles.add(
-                    Files.copy(cluster.getConsoleFile(nodeId), directory.resolve("console-" + nodeId + ".log")));
+            saveLog(cluster.getLogFile(nodeId), prefix + "node-" + nodeId + ".log");
+            saveLog(cluster.getConsoleFile(nodeId), prefix + "console-" + nodeId + ".log");
         }
     }
 
-    private void destroyCluster(Scenario scenario) throws IOException {
-        // The interrupt of a shutdown must not abort the wait for the nodes' exit.
-        Thread.interrupted();
-        LocalCluster.findCluster(clusterDirectory).ifPresent(LocalCluster::destroy);
-        scenario.deleteFiles();
-        if (shuttingDown) {
-            deleteEvidence();
+    /** A node that is being added may have no log yet. */
+    private void saveLog(Path file, String name) throws IOException {
+        if (Files.exists(file)) {
+            evidenceFiles.add(Files.copy(file, directory.resolve(name)));
+        }
+    }
+
+    private void recordScenario(LocalCluster cluster, WorkloadOptions load, Scenario scenario) {
+        try (CheckedRun run = CheckedRun.start(cluster, load, getHistoryFile());
+                var _ = run.monitorScheduler()) {
+            scenario.runUnderLoad(cluster, run);
+            progress.accept("Resolving unknown outcomes, reading everything back from every node, comparing digests");
+            run.completeHistory();
+            scenario.runAfterLoad(cluster, run);
         }
     }
 

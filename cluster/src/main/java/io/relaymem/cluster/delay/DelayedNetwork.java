@@ -68,7 +68,7 @@ public record DelayedNetwork(NetworkModel model, CpuSet forwarderCpus) {
     }
 
     /** A user without CAP_SYS_ADMIN also needs a user namespace, in which files keep their owner. */
-    private static List<String> selectUnshareCommand() {
+    public static List<String> selectUnshareCommand() {
         try {
             Programs.runProgram(List.of("unshare", "--net", "true"));
             return List.of("unshare", "--net");

@@ -4,6 +4,7 @@ import io.relaymem.cluster.CpuSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -49,12 +50,17 @@ public final class RoundTripOption {
 
     /** Like {@link #relaunchCommand(CommandLine, CpuSet)}, in a network that the option does not describe. */
     public static int relaunchCommand(CommandLine commandLine, DelayedNetwork network) {
+        return relaunchCommand(commandLine, network::wrapCommand);
+    }
+
+    /** Like {@link #relaunchCommand(CommandLine, CpuSet)}, through the command that {@code wrapper} makes of the given one. */
+    public static int relaunchCommand(CommandLine commandLine, UnaryOperator<List<String>> wrapper) {
         CommandSpec root = commandLine.getCommandSpec().root();
         List<String> command = new ArrayList<>(List.of("env", RELAUNCHED_VARIABLE + "=1"));
         command.addAll(DelayedNetwork.buildJavaCommand(
                 root.userObject().getClass(),
                 root.commandLine().getParseResult().originalArgs()));
 
-        return DelayedNetwork.runChildProcess(network.wrapCommand(command));
+        return DelayedNetwork.runChildProcess(wrapper.apply(command));
     }
 }

@@ -96,6 +96,12 @@ public final class FleetResizer {
         return moves;
     }
 
+    /** Returns whether an interrupted addition or removal remains to be completed. */
+    public boolean hasUnfinishedChange() {
+        State state = readState();
+        return state.adding != null || state.removing != null;
+    }
+
     /** If so, the cluster need not answer. */
     private boolean areAllSlotsOwnedByOthers(String name) {
         List<ClusterAdmin> others = listOtherAdmins(name);

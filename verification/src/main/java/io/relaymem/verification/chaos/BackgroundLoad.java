@@ -11,7 +11,6 @@ import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.verification.BackgroundTask;
-import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.history.ActionResult;
 import io.relaymem.verification.history.HistoryClock;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -41,8 +40,9 @@ final class BackgroundLoad {
         this.rate = rate;
     }
 
-    /** Offers {@code rate} requests per second while {@code faults} runs, and records the check of their answers. */
-    static void runBeside(Runnable faults, LocalCluster cluster, CheckedRun run, int rate, long seed, boolean probes) {
+    /** Offers {@code rate} requests per second while {@code faults} runs, and returns the check of their answers. */
+    static ActionResult runBeside(
+            Runnable faults, LocalCluster cluster, Runnable waitUntilServing, int rate, long seed, boolean probes) {
         int namespaceCount = Math.clamp(rate / RATE_PER_NAMESPACE, 1, MAX_NAMESPACE_COUNT);
         String namespaces = "[{\"count\":" + namespaceCount + ",\"memories\":1000,\"traffic_weight\":1}]";
         Dataset dataset = Dataset.create(
@@ -59,8 +59,8 @@ final class BackgroundLoad {
                         new LoadGenerator(target, dataset, Math.ceilDiv(rate, RATE_PER_THREAD), seed)) {
             BackgroundLoad load = new BackgroundLoad(generator, rate);
             load.sendDuring(faults);
-            cluster.waitUntilServing(CheckedRun.RECOVERY_TIMEOUT);
-            run.recordResult(load.checkAnswers());
+            waitUntilServing.run();
+            return load.checkAnswers();
         } catch (CompletionException e) {
             throw new ClusterException("the background load failed: " + e.getMessage(), e);
         }

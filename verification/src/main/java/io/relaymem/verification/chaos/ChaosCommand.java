@@ -35,6 +35,7 @@ import picocli.CommandLine.Spec;
 /** The {@code chaos} command. */
 @Command(
         name = "chaos",
+        subcommands = FleetChaosCommand.class,
         description =
                 "Migrates five nodes under load and seeded faults, checks the history, and writes an HTML report.")
 public final class ChaosCommand implements Callable<Integer> {
@@ -206,7 +207,13 @@ public final class ChaosCommand implements Callable<Integer> {
                 if (backgroundRate == 0) {
                     faults.run();
                 } else {
-                    BackgroundLoad.runBeside(faults, cluster, run, backgroundRate, seed, !noProbes);
+                    run.recordResult(BackgroundLoad.runBeside(
+                            faults,
+                            cluster,
+                            () -> cluster.waitUntilServing(CheckedRun.RECOVERY_TIMEOUT),
+                            backgroundRate,
+                            seed,
+                            !noProbes));
                 }
             }
 

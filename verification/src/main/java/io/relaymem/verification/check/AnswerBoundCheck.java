@@ -1,5 +1,8 @@
 package io.relaymem.verification.check;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.relaymem.verification.history.Attempt;
 import io.relaymem.verification.history.Reply;
 import io.relaymem.verification.model.ClusterHistory;
@@ -12,7 +15,7 @@ final class AnswerBoundCheck extends PromiseCheck {
 
     private final LongAdder timedAttempts = requireEvidence("requests timed");
     private final LongAdder exemptAttempts = declareEvidence("exempt because their node was killed, stopped or paused");
-    private final LongAdder stalledAttempts = declareEvidence("late only by a stall of the recorder");
+    private final LongAdder stalledAttempts = declareEvidence("late only because the recorder or the node got no CPU");
 
     AnswerBoundCheck(ClusterHistory cluster) {
         super(Promise.ANSWER_BOUND, cluster);
@@ -21,7 +24,8 @@ final class AnswerBoundCheck extends PromiseCheck {
     @Override
     void checkNamespace(NamespaceHistory namespace) {
         for (Attempt attempt : namespace.getAttempts()) {
-            if (attempt.reply() instanceof Reply.Malformed) {
+            if (attempt.reply() instanceof Reply.Malformed
+                    || attempt.reply().equals(new Reply.Redirected(Reply.Redirected.OTHER_CLUSTER))) {
                 reportViolation("invalid reply", attempt);
             } else if (cluster.faults().wasInterrupted(attempt)) {
                 exemptAttempts.increment();
@@ -43,10 +47,15 @@ final class AnswerBoundCheck extends PromiseCheck {
         }
     }
 
+    /** Stalls that overlap count once. */
     private long sumStallMicros(Attempt attempt) {
-        return cluster.stalls().stream()
-                .mapToLong(stall ->
-                        Math.max(0, Math.min(stall.end(), attempt.end()) - Math.max(stall.start(), attempt.start())))
+        RangeSet<Long> stalls = TreeRangeSet.create();
+        cluster.stalls().forEach(stall -> stalls.add(Range.closedOpen(stall.start(), stall.end())));
+        cluster.nodeStalls().stream()
+                .filter(stall -> stall.node() == attempt.node())
+                .forEach(stall -> stalls.add(Range.closedOpen(stall.start(), stall.end())));
+        return stalls.subRangeSet(Range.closedOpen(attempt.start(), attempt.end())).asRanges().stream()
+                .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
                 .sum();
     }
 }

@@ -4,6 +4,7 @@ import io.relaymem.verification.history.Attempt;
 import io.relaymem.verification.history.FailureCode;
 import io.relaymem.verification.history.Protocol;
 import io.relaymem.verification.history.Reply;
+import io.relaymem.verification.model.Acknowledgements;
 import io.relaymem.verification.model.ClusterHistory;
 import io.relaymem.verification.model.LogicalWrite;
 import io.relaymem.verification.model.NamespaceHistory;
@@ -29,11 +30,12 @@ final class ExactlyOnceCheck extends PromiseCheck {
 
     @Override
     void checkNamespace(NamespaceHistory namespace) {
+        Acknowledgements acknowledgements = cluster.selectAcknowledgements(namespace);
         for (LogicalWrite write : namespace.getWrites()) {
             Attempt first = write.findFirstResult().orElse(null);
             for (Attempt attempt : write.attempts()) {
                 if (isComparable(write, attempt) && !attempt.equals(first)) {
-                    checkRepeat(first, attempt);
+                    checkRepeat(first, attempt, acknowledgements);
                 }
             }
             write.conflicts().stream()
@@ -47,7 +49,7 @@ final class ExactlyOnceCheck extends PromiseCheck {
         return attempt.reply().isFinal() && !(mayBeEvicted && attempt.reply().hasCode(FailureCode.REQUEST_ID_EXPIRED));
     }
 
-    private void checkRepeat(@Nullable Attempt first, Attempt repeat) {
+    private void checkRepeat(@Nullable Attempt first, Attempt repeat, Acknowledgements acknowledgements) {
         repeats.increment();
         if (first == null || !repeat.reply().equals(first.reply())) {
             reportViolation("the first result is " + first + ", but the same request got", repeat);
@@ -57,7 +59,7 @@ final class ExactlyOnceCheck extends PromiseCheck {
             crossProtocolRepeats.increment();
         }
         if (first.reply() instanceof Reply.Acknowledged result
-                && result.epoch() < cluster.acknowledgements().getHighestEpochBefore(repeat.start())) {
+                && result.epoch() < acknowledgements.getHighestEpochBefore(repeat.start())) {
             laterEpochRepeats.increment();
         }
     }

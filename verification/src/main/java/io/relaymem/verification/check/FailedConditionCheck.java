@@ -4,6 +4,7 @@ import io.relaymem.verification.history.Attempt;
 import io.relaymem.verification.history.FailureCode;
 import io.relaymem.verification.history.Mutation;
 import io.relaymem.verification.history.Reply;
+import io.relaymem.verification.model.Acknowledgements;
 import io.relaymem.verification.model.ClusterHistory;
 import io.relaymem.verification.model.CommittedWrite;
 import io.relaymem.verification.model.LogicalWrite;
@@ -23,20 +24,22 @@ final class FailedConditionCheck extends PromiseCheck {
 
     @Override
     void checkNamespace(NamespaceHistory namespace) {
+        Acknowledgements acknowledgements = cluster.selectAcknowledgements(namespace);
         for (LogicalWrite write : namespace.getWrites()) {
             Attempt first = write.findFirstResult().orElse(null);
             if (namespace.isComplete() && first != null && first.reply() instanceof Reply.Failed) {
                 failures.increment();
-                if (!isJustified(namespace, write, first)) {
+                if (!isJustified(namespace, acknowledgements, write, first)) {
                     reportViolation("no state during the request justifies the error", first);
                 }
             }
         }
     }
 
-    private boolean isJustified(NamespaceHistory namespace, LogicalWrite write, Attempt failure) {
-        long firstIndex = cluster.acknowledgements()
-                .getHighestIndexBefore(write.getCandidateAttempts().getFirst().start());
+    private boolean isJustified(
+            NamespaceHistory namespace, Acknowledgements acknowledgements, LogicalWrite write, Attempt failure) {
+        long firstIndex = acknowledgements.getHighestIndexBefore(
+                write.getCandidateAttempts().getFirst().start());
         Stream<Long> concurrentIndexes = namespace.getCommittedWrites().tailMap(firstIndex, false).values().stream()
                 .takeWhile(other -> other.start() <= failure.end())
                 .map(CommittedWrite::getIndex);

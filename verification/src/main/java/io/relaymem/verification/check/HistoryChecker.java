@@ -32,6 +32,7 @@ public final class HistoryChecker {
                 NamespacePartitions partitions = new NamespacePartitions(Files.size(file))) {
             ClusterHistory cluster = readHistory(lines, partitions, observer);
             List<PromiseCheck> checks = Stream.of(Promise.values())
+                    .filter(promise -> promise.appliesToFleets() || !cluster.isFleet())
                     .map(promise -> createCheck(promise, cluster))
                     .filter(PromiseCheck::isApplicable)
                     .toList();
@@ -91,6 +92,7 @@ public final class HistoryChecker {
             case COMPACTIONS -> new CompactionCheck(cluster);
             case BACKUPS -> new BackupCheck(cluster);
             case CLIENT_PARTITIONS -> new ClientPartitionCheck(cluster);
+            case FLEET_CHANGES -> new FleetChangeCheck(cluster);
             case BACKGROUND_ANSWERS -> new BackgroundLoadCheck(cluster);
         };
     }

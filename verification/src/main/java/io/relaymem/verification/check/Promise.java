@@ -1,5 +1,7 @@
 package io.relaymem.verification.check;
 
+import java.util.Set;
+
 /** What the project promises. docs/guarantees.md gives the limits of each. */
 public enum Promise {
     P1_DURABILITY("P1 Acknowledged writes survive"),
@@ -29,12 +31,27 @@ public enum Promise {
     COMPACTIONS("A compaction erases forgotten text from the node's files"),
     BACKUPS("A backup is fresh, and restores the state at its index"),
     CLIENT_PARTITIONS("A probing client gets no result from an isolated minority"),
-    BACKGROUND_ANSWERS("The Java client's answers in the background load are right");
+    BACKGROUND_ANSWERS("The Java client's answers in the background load are right"),
+    FLEET_CHANGES("Requests follow their slots through a changing fleet, and every reply is valid");
+
+    /** These assume one cluster with fixed members. */
+    private static final Set<Promise> SINGLE_CLUSTER_PROMISES = Set.of(
+            P2_SINGLE_AUTHORITY,
+            P5_WRITE_ACCEPTANCE,
+            P6_MINORITY,
+            P7_FENCE,
+            P8_ONE_VIEW,
+            NAMESPACE_LISTINGS,
+            ANSWER_BOUND);
 
     private final String title;
 
     Promise(String title) {
         this.title = title;
+    }
+
+    boolean appliesToFleets() {
+        return !SINGLE_CLUSTER_PROMISES.contains(this);
     }
 
     public String getTitle() {

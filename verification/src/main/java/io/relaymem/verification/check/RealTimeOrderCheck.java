@@ -1,5 +1,6 @@
 package io.relaymem.verification.check;
 
+import io.relaymem.verification.model.Acknowledgements;
 import io.relaymem.verification.model.ClusterHistory;
 import io.relaymem.verification.model.CommittedWrite;
 import io.relaymem.verification.model.NamespaceHistory;
@@ -15,9 +16,10 @@ final class RealTimeOrderCheck extends PromiseCheck {
 
     @Override
     void checkNamespace(NamespaceHistory namespace) {
+        Acknowledgements acknowledgements = cluster.selectAcknowledgements(namespace);
         for (CommittedWrite write : namespace.getCommittedWrites().values()) {
             long earlierIndex = Math.max(
-                    cluster.acknowledgements().getHighestIndexBefore(write.start()),
+                    acknowledgements.getHighestIndexBefore(write.start()),
                     namespace.getHighestRecalledIndexBefore(write.start()));
             if (earlierIndex > 0) {
                 writes.increment();

@@ -2,6 +2,7 @@ package io.relaymem.verification.check;
 
 import io.relaymem.verification.history.Attempt;
 import io.relaymem.verification.history.ObservedMemory;
+import io.relaymem.verification.model.Acknowledgements;
 import io.relaymem.verification.model.ClusterHistory;
 import io.relaymem.verification.model.CommittedWrite;
 import io.relaymem.verification.model.LogicalWrite;
@@ -22,18 +23,19 @@ final class RefusedWriteCheck extends PromiseCheck {
 
     @Override
     void checkNamespace(NamespaceHistory namespace) {
-        namespace.getCommittedWrites().values().forEach(this::checkRetriedWrite);
+        Acknowledgements acknowledgements = cluster.selectAcknowledgements(namespace);
+        namespace.getCommittedWrites().values().forEach(write -> checkRetriedWrite(write, acknowledgements));
         if (namespace.isComplete()) {
             checkAbandonedWrites(namespace);
         }
     }
 
     /** If the refused attempt was applied, the retry returns an index from before the retry was sent. */
-    private void checkRetriedWrite(CommittedWrite write) {
+    private void checkRetriedWrite(CommittedWrite write, Acknowledgements acknowledgements) {
         Attempt first = write.write().attempts().getFirst();
         if (first.reply().isRefusal()) {
             retriedWrites.increment();
-            if (write.getIndex() <= cluster.acknowledgements().getHighestIndexBefore(write.start())) {
+            if (write.getIndex() <= acknowledgements.getHighestIndexBefore(write.start())) {
                 reportViolation("only a refused attempt can have produced " + write.result(), first);
             }
         }

@@ -25,6 +25,12 @@ public sealed interface ActionResult extends HistoryRecord {
     /** An interval in which the probing client number {@code client} reached only {@code reachableNodes}. */
     record ClientPartition(long start, long end, int client, List<Integer> reachableNodes) implements ActionResult {}
 
+    /** Marks the history of a fleet, whose nodes are numbered with {@code idsPerCluster} ids for each cluster. */
+    record FleetStart(int idsPerCluster) implements ActionResult {}
+
+    /** An operator's command that has changed the fleet, after it was killed {@code killCount} times. */
+    record FleetChange(long start, long end, String command, int killCount) implements ActionResult {}
+
     /** The load generator's own check of its answers. The rates are successes per second. */
     record BackgroundLoad(long answerCount, long medianRate, long meanRate, long wrongCount, List<String> wrongExamples)
             implements ActionResult {}

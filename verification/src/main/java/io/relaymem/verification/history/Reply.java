@@ -35,7 +35,10 @@ public sealed interface Reply {
     record Listed(long index, @Nullable String cursor, List<String> names) implements Reply {}
 
     /** {@code MOVED} to the node {@code target}. */
-    record Redirected(int target) implements Reply {}
+    record Redirected(int target) implements Reply {
+        /** The {@code target} of HTTP's {@code WRONG_CLUSTER}. */
+        public static final int OTHER_CLUSTER = 0;
+    }
 
     /** A documented error. */
     record Failed(FailureCode code) implements Reply {}

@@ -5,6 +5,7 @@ import io.relaymem.verification.history.Attempt;
 import io.relaymem.verification.history.DigestSample;
 import io.relaymem.verification.history.Event;
 import io.relaymem.verification.history.HistoryRecord;
+import io.relaymem.verification.history.NodeStall;
 import io.relaymem.verification.history.Query;
 import io.relaymem.verification.history.RecallCall;
 import io.relaymem.verification.history.RecorderStall;
@@ -24,6 +25,7 @@ public record ClusterHistory(
         ViewTimeline views,
         FaultIntervals faults,
         List<RecorderStall> stalls,
+        List<NodeStall> nodeStalls,
         List<DigestSample> digests,
         List<Listing> listings,
         Set<String> writtenNamespaces,
@@ -32,12 +34,27 @@ public record ClusterHistory(
         return actionResults.stream().filter(type::isInstance).map(type::cast).toList();
     }
 
+    public boolean isFleet() {
+        return actionResults.stream().anyMatch(ActionResult.FleetStart.class::isInstance);
+    }
+
+    /** Returns the acknowledgements whose indexes are ordered with those of {@code namespace}. In a fleet, only its own are. */
+    public Acknowledgements selectAcknowledgements(NamespaceHistory namespace) {
+        if (!isFleet()) {
+            return acknowledgements;
+        }
+        Acknowledgements.Builder builder = new Acknowledgements.Builder();
+        namespace.getAttempts().forEach(builder::addAttempt);
+        return builder.build();
+    }
+
     /** Collects the records of a history file. */
     public static final class Builder {
         private final Acknowledgements.Builder acknowledgements = new Acknowledgements.Builder();
         private final List<ViewSample> samples = new ArrayList<>();
         private final List<Event> events = new ArrayList<>();
         private final List<RecorderStall> stalls = new ArrayList<>();
+        private final List<NodeStall> nodeStalls = new ArrayList<>();
         private final List<DigestSample> digests = new ArrayList<>();
         private final List<Listing> listings = new ArrayList<>();
         private final Set<String> writtenNamespaces = new HashSet<>();
@@ -51,6 +68,7 @@ public record ClusterHistory(
                 case ViewSample sample -> samples.add(sample);
                 case Event event -> events.add(event);
                 case RecorderStall stall -> stalls.add(stall);
+                case NodeStall stall -> nodeStalls.add(stall);
                 case DigestSample digest -> digests.add(digest);
                 case WriteIntent _ -> {}
             }
@@ -76,6 +94,7 @@ public record ClusterHistory(
                     new ViewTimeline(samples, faults),
                     faults,
                     stalls,
+                    nodeStalls,
                     digests,
                     listings,
                     writtenNamespaces,

@@ -13,6 +13,9 @@ import io.relaymem.client.ProbeUse;
 import io.relaymem.client.core.Callback;
 import io.relaymem.client.core.ClientCore;
 import io.relaymem.client.core.ClusterLayout;
+import io.relaymem.client.core.Discovery;
+import io.relaymem.client.core.KnownClusters;
+import io.relaymem.client.core.LayoutRefresher;
 import io.relaymem.client.core.RecallReply;
 import io.relaymem.client.core.RespProtocol;
 import io.relaymem.cluster.ClusterNode;
@@ -23,7 +26,9 @@ import io.relaymem.verification.history.Protocol;
 import io.relaymem.verification.history.RecallCall;
 import io.relaymem.verification.history.Reply;
 import io.relaymem.verification.transport.ClientCodec;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -52,6 +57,7 @@ public final class ProbingClients implements AutoCloseable {
     /** One for each of {@link #clients}, on the same links. At a low rate it connects on demand and prefers the barrier. */
     private final List<ClientCore> defaultClients;
 
+    private final List<LayoutRefresher> refreshers = new ArrayList<>();
     private final AtomicInteger inFlightCount = new AtomicInteger();
 
     public ProbingClients(List<ClusterNode> nodes, int clientCount, HistoryWriter history) {
@@ -62,6 +68,29 @@ public final class ProbingClients implements AutoCloseable {
         links = Stream.generate(ClientLinks::new).limit(clientCount).toList();
         clients = createClients(layout, OPTIONS.withProbes(ProbeUse.ALWAYS));
         defaultClients = createClients(layout, OPTIONS);
+    }
+
+    /** Connects one client of each kind for each of {@code zones}, and one without a zone. They follow the fleet of {@code seeds}. */
+    public ProbingClients(List<InetSocketAddress> seeds, List<String> zones, HistoryWriter history) {
+        this.nodes = List.of();
+        this.history = history;
+        List<ClientOptions> options = Stream.concat(
+                        Stream.of(OPTIONS), zones.stream().map(OPTIONS::withZone))
+                .toList();
+        links = List.of();
+        clients = options.stream()
+                .map(each -> followFleet(seeds, each.withProbes(ProbeUse.ALWAYS)))
+                .toList();
+        defaultClients = options.stream().map(each -> followFleet(seeds, each)).toList();
+    }
+
+    private ClientCore followFleet(List<InetSocketAddress> seeds, ClientOptions options) {
+        KnownClusters knownClusters = new KnownClusters();
+        List<ClusterLayout> layout = Discovery.discoverClusters(seeds, options, knownClusters);
+        ClientCore core = new ClientCore(loop, new ClientLinks(), new RespProtocol(options), layout, options);
+        refreshers.add(LayoutRefresher.startRefresher(seeds, layout, options, knownClusters));
+        core.followLayout(refreshers.getLast());
+        return core;
     }
 
     private List<ClientCore> createClients(List<ClusterLayout> layout, ClientOptions options) {
@@ -102,6 +131,7 @@ public final class ProbingClients implements AutoCloseable {
 
     @Override
     public void close() {
+        refreshers.forEach(LayoutRefresher::close);
         var _ = loop.submit(() ->
                         Stream.concat(clients.stream(), defaultClients.stream()).forEach(ClientCore::close))
                 .syncUninterruptibly();

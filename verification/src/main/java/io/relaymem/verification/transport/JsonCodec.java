@@ -210,6 +210,9 @@ final class JsonCodec {
     }
 
     private static Reply decodeError(int httpStatus, JsonNode error) {
+        if (httpStatus == 421 && error.required("code").asText().equals("WRONG_CLUSTER")) {
+            return new Reply.Redirected(Reply.Redirected.OTHER_CLUSTER);
+        }
         FailureCode code = FailureCode.valueOf(error.required("code").asText());
         if (httpStatus != code.getHttpStatus() || error.required("retryable").asBoolean() != code.isRetryable()) {
             throw new IllegalArgumentException("the HTTP status or the retryable flag does not match " + code);

@@ -4,6 +4,7 @@ import io.relaymem.verification.history.Mutation;
 import io.relaymem.verification.history.WriteCall;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A namespace under load, with the versions last acknowledged, from which conditions that often hold are built. */
 final class ActiveNamespace {
@@ -12,6 +13,7 @@ final class ActiveNamespace {
 
     private final String name;
     private final Map<String, Long> versionById = new ConcurrentHashMap<>();
+    private final AtomicLong highestIndex = new AtomicLong();
     private volatile int lastMetadataSeed;
     private volatile int lastTextSeed;
     private int burstCount;
@@ -41,7 +43,12 @@ final class ActiveNamespace {
         return lastTextSeed;
     }
 
+    long getHighestIndex() {
+        return highestIndex.get();
+    }
+
     void recordWrite(WriteCall write, long index) {
+        highestIndex.accumulateAndGet(index, Math::max);
         for (Mutation mutation : write.mutations()) {
             if (mutation.metadataSeed() != 0) {
                 lastMetadataSeed = mutation.metadataSeed();

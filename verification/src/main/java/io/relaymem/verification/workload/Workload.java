@@ -6,6 +6,7 @@ import io.relaymem.cluster.support.Polling;
 import io.relaymem.verification.history.Call;
 import io.relaymem.verification.history.HistoryWriter;
 import io.relaymem.verification.history.Protocol;
+import io.relaymem.verification.history.Query;
 import io.relaymem.verification.history.RecallCall;
 import io.relaymem.verification.history.Reply;
 import io.relaymem.verification.history.WriteCall;
@@ -25,9 +26,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Sends a recorded mix of all operations to all nodes, over HTTP, both kinds of RESP connection and probing clients. */
@@ -47,7 +49,7 @@ public final class Workload implements AutoCloseable {
     private final double httpFraction;
     private final ChannelPool channels;
     private final ProbingClients probingClients;
-    private final ClusterMonitor monitor;
+    private final Routing routing;
     private final CallGenerator generator;
     private final RetryPool retries = new RetryPool();
     private final WorkloadCounters counters = new WorkloadCounters();
@@ -56,11 +58,38 @@ public final class Workload implements AutoCloseable {
 
     /** Starts sampling the nodes; {@link #startLoad} starts the requests. */
     public Workload(List<ClusterNode> nodes, WorkloadOptions options, HistoryWriter history) {
+        this(
+                new ChannelPool(nodes, history),
+                new ProbingClients(nodes, options.probingClientCount(), history),
+                channels -> new ClusterMonitor(channels, history),
+                options);
+    }
+
+    /**
+     * Returns a workload without listings for a fleet that changes.
+     *
+     * @param nodes all that the fleet will ever have, with ids from 1
+     * @param nodeIdsByCluster those that exist at the moment
+     */
+    public static Workload forFleet(
+            List<ClusterNode> nodes,
+            Supplier<List<List<Integer>>> nodeIdsByCluster,
+            ProbingClients clients,
+            WorkloadOptions options,
+            HistoryWriter history) {
+        return new Workload(new ChannelPool(nodes, history), clients, _ -> new FleetRouting(nodeIdsByCluster), options);
+    }
+
+    private Workload(
+            ChannelPool channels,
+            ProbingClients probingClients,
+            Function<ChannelPool, Routing> routingFactory,
+            WorkloadOptions options) {
         rate = options.rate();
         httpFraction = rate == 0 ? 0.005 : Math.min(0.2, HTTP_REQUESTS_PER_SECOND / rate);
-        channels = new ChannelPool(nodes, history);
-        probingClients = new ProbingClients(nodes, options.probingClientCount(), history);
-        monitor = new ClusterMonitor(channels, history);
+        this.channels = channels;
+        this.probingClients = probingClients;
+        routing = routingFactory.apply(channels);
         generator = new CallGenerator(options);
     }
 
@@ -73,11 +102,11 @@ public final class Workload implements AutoCloseable {
     }
 
     public int getLeaderId() {
-        return monitor.getLeaderId();
+        return routing.findLeaderId(generator.getReservedNamespace());
     }
 
     public String describeLeader() {
-        return monitor.describeLeader();
+        return routing.describeLeader();
     }
 
     public synchronized List<String> getNamespaceNames() {
@@ -112,7 +141,7 @@ public final class Workload implements AutoCloseable {
             ActiveNamespace namespace = generator.drawNamespace();
             NodeChannel channel =
                     channels.getChannel(nodeId, ChannelPool.PROTOCOLS.get(i % ChannelPool.PROTOCOLS.size()));
-            sendNewCall(channel, namespace, generator.drawCall(namespace, counters.getHighestIndex()));
+            sendNewCall(channel, namespace, drawCall(namespace));
         }
     }
 
@@ -123,17 +152,40 @@ public final class Workload implements AutoCloseable {
 
     /** Sends each write to the leader until it gets a final reply. */
     public void completeWrites(List<WriteCall> writes) {
-        completeCalls(writes, monitor::getLeaderId);
+        completeCalls(writes, routing::findLeaderId);
     }
 
     /** Reads all memories of the namespaces from every node, and lists a few of the names. */
     public void readBack(Collection<String> namespaces) {
         List<RecallCall> calls = Stream.concat(
                         namespaces.stream().map(RecallCall::createReadBack),
-                        namespaces.stream().limit(FINAL_LISTING_COUNT).map(RecallCall::createListing))
+                        namespaces.stream()
+                                .limit(routing.isOneCluster() ? FINAL_LISTING_COUNT : 0)
+                                .map(RecallCall::createListing))
                 .toList();
-        IntStream.rangeClosed(1, channels.getNodeCount()).forEach(nodeId -> completeCalls(calls, () -> nodeId));
+        routing.listNodeIds().forEach(nodeId -> completeCalls(calls, _ -> nodeId));
         waitUntilIdle();
+    }
+
+    /** Records the view of each present node. The check then expects the final state from all of them. */
+    public void sampleViews() {
+        routing.listNodeIds()
+                .forEach(nodeId -> channels.getHttpChannel(nodeId)
+                        .sampleView(/* health= */ true)
+                        .orElseThrow(() -> new ClusterException("node " + nodeId + " does not answer")));
+    }
+
+    private Call drawCall(ActiveNamespace namespace) {
+        return routing.isOneCluster()
+                ? generator.drawCall(namespace, counters.getHighestIndex())
+                : Stream.generate(() -> generator.drawCall(namespace, namespace.getHighestIndex()))
+                        .filter(call -> !isListing(call))
+                        .findFirst()
+                        .orElseThrow();
+    }
+
+    private static boolean isListing(Call call) {
+        return call instanceof RecallCall recall && recall.query() instanceof Query.Namespaces;
     }
 
     private void waitUntilIdle() {
@@ -141,17 +193,17 @@ public final class Workload implements AutoCloseable {
                 "the replies to all requests", COMPLETION_TIMEOUT, () -> probingClients.isIdle() && channels.isIdle());
     }
 
-    private void completeCalls(List<? extends Call> calls, IntSupplier target) {
+    private void completeCalls(List<? extends Call> calls, ToIntFunction<String> target) {
         Queue<Call> remaining = new ConcurrentLinkedQueue<>(calls);
         long progressNanos = System.nanoTime();
         while (!remaining.isEmpty()) {
-            List<Reply> replies = sendWindow(remaining, target.getAsInt());
+            List<Reply> replies = sendWindow(remaining, target);
             if (replies.stream().anyMatch(Reply::isFinal)) {
                 progressNanos = System.nanoTime();
             } else if (System.nanoTime() - progressNanos > COMPLETION_TIMEOUT.toNanos()) {
                 throw new ClusterException("node %d gave no final reply to %s within %d s; last reply: %s"
                         .formatted(
-                                target.getAsInt(),
+                                target.applyAsInt(remaining.element().namespace()),
                                 remaining.peek(),
                                 COMPLETION_TIMEOUT.toSeconds(),
                                 replies.getLast()));
@@ -162,7 +214,7 @@ public final class Workload implements AutoCloseable {
     }
 
     /** Sends the first calls of {@code remaining}, waits for their replies, and puts back those that need a retry. */
-    private List<Reply> sendWindow(Queue<Call> remaining, int nodeId) {
+    private List<Reply> sendWindow(Queue<Call> remaining, ToIntFunction<String> target) {
         List<Call> window = Stream.generate(remaining::poll)
                 .limit(COMPLETION_WINDOW_SIZE)
                 .takeWhile(Objects::nonNull)
@@ -171,7 +223,7 @@ public final class Workload implements AutoCloseable {
         for (Call call : window) {
             CompletableFuture<Reply> future = new CompletableFuture<>();
             futures.add(future);
-            sendCall(channels.getChannel(nodeId, drawProtocol()), call, reply -> {
+            sendCall(channels.getChannel(target.applyAsInt(call.namespace()), drawProtocol()), call, reply -> {
                 if (!reply.isFinal()) {
                     remaining.add(call);
                 }
@@ -186,26 +238,26 @@ public final class Workload implements AutoCloseable {
         RandomGenerator random = ThreadLocalRandom.current();
         if (random.nextInt(100) < 15 || retries.isFull()) {
             WriteCall retry = retries.drawRetry(random);
-            return retry == null || trySend(true, channel -> sendCall(channel, retry, _ -> {}));
+            return retry == null || trySend(retry.namespace(), true, channel -> sendCall(channel, retry, _ -> {}));
         }
         ActiveNamespace namespace = generator.drawNamespace();
         int length = random.nextInt(4) == 0 ? random.nextInt(2, MAX_BURST_LENGTH + 1) : 1;
-        List<Call> burst = Stream.generate(() -> generator.drawCall(namespace, counters.getHighestIndex()))
-                .limit(length)
-                .toList();
+        List<Call> burst =
+                Stream.generate(() -> drawCall(namespace)).limit(length).toList();
         boolean hasWrite = burst.stream().anyMatch(WriteCall.class::isInstance);
-        return trySend(hasWrite, channel -> burst.forEach(call -> sendNewCall(channel, namespace, call)));
+        return trySend(
+                namespace.getName(), hasWrite, channel -> burst.forEach(call -> sendNewCall(channel, namespace, call)));
     }
 
     /** Draws a channel with room. Some RESP writes go to any node, to reach followers and replaced leaders. */
-    private boolean trySend(boolean hasWrite, Consumer<NodeChannel> sender) {
+    private boolean trySend(String namespace, boolean hasWrite, Consumer<NodeChannel> sender) {
         RandomGenerator random = ThreadLocalRandom.current();
         boolean prefersLeader = hasWrite && random.nextInt(100) < 85;
         for (int drawCount = 0; drawCount < 3; drawCount++) {
             Protocol protocol = drawProtocol();
             int nodeId = prefersLeader && !protocol.isForwarded()
-                    ? monitor.getLeaderId()
-                    : 1 + random.nextInt(channels.getNodeCount());
+                    ? routing.findLeaderId(namespace)
+                    : routing.drawNodeId(namespace);
             NodeChannel channel = channels.getChannel(nodeId, protocol);
             if (channel.hasCapacity()) {
                 sender.accept(channel);
@@ -232,8 +284,8 @@ public final class Workload implements AutoCloseable {
                 namespace.recordWrite(write, acknowledged.index());
             }
             RecallCall followUp = FollowUps.drawFollowUp(call, reply, ThreadLocalRandom.current());
-            if (followUp != null && load.isRunning()) {
-                trySend(false, next -> sendNewCall(next, namespace, followUp));
+            if (followUp != null && load.isRunning() && (routing.isOneCluster() || !isListing(followUp))) {
+                trySend(namespace.getName(), false, next -> sendNewCall(next, namespace, followUp));
             }
         });
         if (call instanceof RecallCall recall) {
@@ -262,6 +314,7 @@ public final class Workload implements AutoCloseable {
             nextSendNanos.addAndGet(TimeUnit.SECONDS.toNanos(1) / rate);
         }
         channel.send(call, reply -> {
+            routing.recordReply(call, reply);
             if (!reply.equals(NodeChannel.NOT_SENT)) {
                 counters.recordReply(reply);
                 if (call instanceof WriteCall write) {
@@ -276,7 +329,7 @@ public final class Workload implements AutoCloseable {
     public void close() {
         try (probingClients;
                 channels;
-                monitor) {
+                routing) {
             load.close();
         }
     }

@@ -12,6 +12,7 @@ import io.relaymem.verification.check.Promise;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -37,9 +38,10 @@ class ChaosCommandTest {
                 directory,
                 "--json"));
 
-        assertThat(result.findValuesAsText("verdict"))
-                .hasSize(Promise.values().length)
-                .containsOnly("PASSED");
+        assertThat(result.findValuesAsText("promise"))
+                .map(Promise::valueOf)
+                .containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(Promise.FLEET_CHANGES)));
+        assertThat(result.findValuesAsText("verdict")).containsOnly("PASSED");
         assertThat(directory.resolve("report.html")).content().contains("migration finalize done");
         JsonNode secondResult = mapper.readTree(CommandRunner.runCommand(
                 new CheckHistoryCommand(), 0, result.get("history").asText(), "--json"));

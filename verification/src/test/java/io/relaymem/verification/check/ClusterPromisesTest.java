@@ -140,6 +140,42 @@ class ClusterPromisesTest extends CheckerTestBase {
     }
 
     @Test
+    void onlyTheTimeThatItsOwnNodeWaitedForACpuExcusesALateReply() {
+        history.useLatencyMs(2100);
+        history.addNodeStall(1, 200);
+        history.addAttempt(WRITE, NO_QUORUM);
+        assertViolationCount(Promise.ANSWER_BOUND, 0);
+        history.addNodeStall(2, 200);
+        history.addAttempt(WRITE, NO_QUORUM);
+        assertViolationCount(Promise.ANSWER_BOUND, 1);
+        history.addNodeStall(1, 80);
+        history.addStall(80);
+        history.addAttempt(WRITE, NO_QUORUM);
+        assertViolationCount(Promise.ANSWER_BOUND, 2);
+    }
+
+    @Test
+    void onlyAFleetRedirectsToAnotherCluster() {
+        history.addAttempt(WRITE, new Reply.Redirected(Reply.Redirected.OTHER_CLUSTER));
+        assertViolationCount(Promise.ANSWER_BOUND, 1);
+        history.addResult(new ActionResult.FleetStart(7));
+        assertViolationCount(Promise.FLEET_CHANGES, 0);
+        history.addAttempt(WRITE, new Reply.Malformed("HTTP 500"));
+        assertViolationCount(Promise.FLEET_CHANGES, 1);
+    }
+
+    @Test
+    void fleetOrdersOnlyTheIndexesOfOneNamespace() {
+        history.addResult(new ActionResult.FleetStart(7));
+        history.addAttempt(new WriteCall("other", "r", WRITE.mutations()), new Reply.Acknowledged(1, 900, 1));
+        history.addWrite(20, HistoryBuilder.createRemember("a", 1));
+        assertViolationCount(Promise.REAL_TIME_ORDER, 0);
+        history.useNode(8);
+        history.addWrite(10, HistoryBuilder.createRemember("a", 2));
+        assertViolationCount(Promise.REAL_TIME_ORDER, 1);
+    }
+
+    @Test
     void requiresEqualDigestsFromEveryNode() {
         history.addDigests(4, false);
         assertThat(checkHistory().getResult(Promise.EQUAL_DIGESTS).verdict()).isEqualTo(Verdict.NO_EVIDENCE);
