@@ -51,12 +51,12 @@ Reading found 1, 2, 3 and 5, and a script then reproduced each. The random runs 
 
 | | Reproduction | Effect | State |
 |---|---|---|---|
-| 1a | `fleet backup`; `move-slots` to c2; kill all of c2 when c1 logs `sealing`; `fleet abort-moves --skip c2` | The first step of the documented restore never returns, because it waits for the sealed source. | Open |
-| 1b | Then restore c2, and run `abort-moves` or `move-slots` | Both hang. The restored target does not know the source's key, so the slots and c1's listings stay unavailable. | Fixed in 7d45f8f4; retested only by its author |
+| 1a | `fleet backup`; `move-slots` to c2; kill all of c2 when c1 logs `sealing`; `fleet abort-moves --skip c2` | The first step of the documented restore never returns, because it waits for the sealed source. | [Fixed](lost-clusters.md); tested by `LostClusterCommandTest` |
+| 1b | Then restore c2, and run `abort-moves` or `move-slots` | Both hang. The restored target does not know the source's key, so the slots and c1's listings stay unavailable. | Fixed in 7d45f8f4; tested by `LostClusterCommandTest` |
 | 2 | Pause c2 when c1 logs `fencing`; back up c1; resume c2 and back it up; `fleet up --restore` | The backup passes its check, and the restore hangs: the new secret gives another key. | Fixed in 7d45f8f4, and retested |
 | 3 | Run `remove-cluster c2`. Once `cluster-changes.json` has `removing` and the fleet file is next rewritten, post a move to c2. | The command exits with 0, and c1 stays sealed for ever. With a pause of 2 s before it stops c2, the move completes, and **102 of 200 memories are lost**. | Fixed in 7e069e5a, and retested |
-| 4 | Remove a cluster under `bench --dir` | The benchmark fails, because it cannot read that cluster's `cluster.json`. `--address` works. | Open |
-| 5 | As 3, on 7e069e5a, but kill the command after it has dropped c2 from the fleet file, and run it again | It keeps c2, but does not list it again. c2 has the data, and c1 answers `REPLICA_BEHIND` for its slots. | Open |
+| 4 | Remove a cluster under `bench --dir` | The benchmark fails, because it cannot read that cluster's `cluster.json`. `--address` works. | Fixed: it omits removed clusters |
+| 5 | As 3, on 7e069e5a, but kill the command after it has dropped c2 from the fleet file, and run it again | It keeps c2, but does not list it again. c2 has the data, and c1 answers `REPLICA_BEHIND` for its slots. | Fixed in 3a7ea1c4 and bc90c2ea, by `Retire`; tested by `LostClusterCommandTest` |
 
 Defects 3 and 5 have one cause: a move takes no lock, and a cluster that is being removed still admits one. A mark in that cluster's log that refuses `Begin` would close the window; the second check only detects it.
 
@@ -86,5 +86,5 @@ the nodes stop whenever the operator gets to it. An interrupted second check als
 | **The cluster commits `Retire`, which fails if it owns or imports a slot, and after which it refuses `Begin`** | Built, with two mutations. Its own log orders the two, so the second check is deleted. |
 
 That closes defects 3 and 5 for a cluster that answers. A model that had not written it read the change, and found that an abandoned import blocked `Retire`, that a rerun could strand an unlisted cluster, and that a source
-could keep waiting for it. The command now discards the imports, retires the cluster, and only then waits for the other clusters and checks them; these three paths have no test.
-**A cluster none of whose nodes answers is still removed without `Retire`.** If it runs, and a move to it starts after the last check, those slots are lost. Stopping its nodes before that check would close this too.
+could keep waiting for it. The command now discards the imports, retires the cluster, and only then waits for the other clusters and checks them; `LostClusterCommandTest` runs these three paths.
+A cluster none of whose nodes answered was still removed without `Retire`, and lost the slots of a concurrent move if it was running. [The sources now refuse that move](lost-clusters.md#a-removal-of-a-cluster-that-does-not-answer).

@@ -47,7 +47,7 @@ After those fixes, seeds 1 to 4,000 violated no invariant, with 18,829 fences an
 On real nodes with TLS and tokens, a move also survived an abort and `kill -9` of the target's and then the source's leader. That was one manual run without load.
 
 A review killed a target at the seal and restored it from a backup. It no longer knew the key, so no abort reached it, and the slots stayed sealed. An operator's abort now registers the key again.
-That was checked by repeating the review's steps on real nodes; no test covers it yet.
+That was checked by repeating the review's steps on real nodes; `LostClusterCommandTest` now does so.
 
 Two of the first 31 mutations survived. The source's leader freed an expired memory at once and so sent its deletion, which hid the fence's wait for the time; the scenario now uses a leader that does not free.
 And in 12 seeds no partition lagged when the last round read it; that rule now has a test on the engine alone.

@@ -74,7 +74,6 @@ public final class PartitionExport {
         memories.getChangeListener().compareAndSet(pending, null);
     }
 
-    /** The scan goes first, so that a busy namespace is not sent again and again meanwhile. Returns whether nothing remains. */
     /** Returns false if the chunk must end. */
     private boolean exportVersion2Ids(int budgetBytes, FrameWriter output) {
         if (version2Ids == null || version2Ids.isComplete()) {
@@ -87,6 +86,7 @@ public final class PartitionExport {
         return exported.length == 0 && version2Ids.isComplete();
     }
 
+    /** The scan goes first, so that a busy namespace is not sent again and again meanwhile. Returns whether nothing remains. */
     private boolean exportMemories(int budgetBytes, FrameWriter output) {
         for (int maxBytes = budgetBytes; output.getByteCount() < maxBytes; ) {
             Changes first = pending.peekFirst();
