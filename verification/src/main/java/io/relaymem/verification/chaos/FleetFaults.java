@@ -3,9 +3,12 @@ package io.relaymem.verification.chaos;
 import static io.relaymem.verification.chaos.ChangingFleet.CLIENT_HOST;
 import static io.relaymem.verification.chaos.ChangingFleet.ZONE_HOSTS;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.api.Credentials;
 import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fault.PacketFilter;
 import io.relaymem.cluster.fleet.ClusterAdmin;
@@ -16,6 +19,7 @@ import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.FaultInjector;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -45,7 +49,7 @@ final class FleetFaults {
         CLUSTER_WITHOUT_OTHERS
     }
 
-    private record Target(ClusterAdmin cluster, FleetNode node, boolean isLeader) {}
+    private record Target(ClusterAdmin cluster, FleetNode node, boolean isLeader, boolean isMoving) {}
 
     private final ChangingFleet fleet;
     private final PacketFilter filter;
@@ -80,13 +84,14 @@ final class FleetFaults {
                 "a cluster whose voters have all recovered", CheckedRun.RECOVERY_TIMEOUT, () -> findTarget(isComplete));
         boolean isNodeLeaving = isLeaving.test(target.cluster.getName(), target.node.id());
         int holdMs = random.nextInt(MIN_HOLD_MS, MAX_HOLD_MS);
-        recorder.accept("%s for %d ms, at %s %d of %s"
+        recorder.accept("%s for %d ms, at %s %d of %s%s"
                 .formatted(
                         kind.name().toLowerCase(Locale.ROOT).replace('_', ' '),
                         holdMs,
                         target.isLeader ? "leader" : "follower",
                         target.node.id(),
-                        target.cluster.getName()));
+                        target.cluster.getName(),
+                        target.isMoving ? ", during a move" : ""));
         try {
             holdFault(kind, target, holdMs, isNodeLeaving);
         } catch (ClusterException e) {
@@ -98,13 +103,14 @@ final class FleetFaults {
         faultCount++;
     }
 
+    /** Prefers a cluster that takes part in a move. */
     private Optional<Target> findTarget(Predicate<String> isComplete) {
         List<ClusterAdmin> clusters = new ArrayList<>(fleet.listAdmins());
         Collections.shuffle(clusters, random);
         return clusters.stream()
                 .filter(cluster -> isComplete.test(cluster.getName()))
                 .flatMap(cluster -> drawNode(cluster).stream())
-                .findFirst();
+                .max(Comparator.comparing(Target::isMoving));
     }
 
     /** A cluster of three tolerates one fault, so the last must have been recovered. */
@@ -120,8 +126,23 @@ final class FleetFaults {
                 return Optional.empty();
             }
             int nodeId = random.nextInt(4) == 0 ? voterIds.get(random.nextInt(voterIds.size())) : leader.node();
-            return Optional.of(new Target(cluster, cluster.cluster().getNode(nodeId), nodeId == leader.node()));
+            return Optional.of(new Target(
+                    cluster,
+                    cluster.cluster().getNode(nodeId),
+                    nodeId == leader.node(),
+                    isMoving(cluster.cluster().getNode(leader.node()))));
         });
+    }
+
+    private static boolean isMoving(FleetNode leader) {
+        try {
+            JsonNode table = new AdminClient(leader.host(), leader.httpPort(), Credentials.NONE)
+                    .get("/v1/slots")
+                    .parseJson();
+            return table.hasNonNull("outgoing") || !table.path("incoming").isEmpty();
+        } catch (ClusterException _) {
+            return false;
+        }
     }
 
     private void holdFault(Kind kind, Target target, int holdMs, boolean isLeaving) {

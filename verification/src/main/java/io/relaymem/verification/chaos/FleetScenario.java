@@ -45,8 +45,10 @@ import java.util.stream.Stream;
  * for the clusters, one those for the nodes, and the caller injects faults.
  */
 final class FleetScenario {
-    /** Slow enough for a move to last until a fault hits it. */
-    private static final String MAX_RATE_OPTION = "--max-rate=4m";
+    private static final int MIN_COPY_BYTES_PER_SECOND = 256 << 10;
+
+    /** The background data grows with its rate. At this ratio a move lasts a few seconds, so that faults hit it. */
+    private static final int COPY_BYTES_PER_REQUEST = 100;
 
     private static final Duration NODE_LIST_AGE = Duration.ofMillis(200);
     private static final int MAX_GAP_MS = 1_500;
@@ -150,6 +152,8 @@ final class FleetScenario {
 
     private void changeClusters(KilledCommands commands, HistoryWriter history) {
         String directoryOption = "--dir=" + fleet.directory();
+        String rateOption = "--max-rate="
+                + Math.max(MIN_COPY_BYTES_PER_SECOND, (long) COPY_BYTES_PER_REQUEST * plan.backgroundRate);
         FleetResizer resizer = new FleetResizer(new LocalDeployment(LocalFleet.open(fleet.directory())), _ -> {});
         for (int number = fleet.getInitialClusterCount() + 1; number <= fleet.clusterCount(); number++) {
             int expectedCount = number;
@@ -159,8 +163,7 @@ final class FleetScenario {
             completeNames.add(ChangingFleet.formatName(number));
         }
         IntPredicate hasSucceeded = exitStatus -> exitStatus == 0;
-        history.append(
-                commands.runUntilDone(List.of("fleet", "rebalance", MAX_RATE_OPTION, directoryOption), hasSucceeded));
+        history.append(commands.runUntilDone(List.of("fleet", "rebalance", rateOption, directoryOption), hasSucceeded));
         for (int number = 1; number < fleet.clusterCount(); number++) {
             String name = ChangingFleet.formatName(number);
             runBetweenFaults(() -> {
@@ -168,7 +171,7 @@ final class FleetScenario {
                 leavingName = name;
             });
             history.append(commands.runUntilDone(
-                    List.of("fleet", "remove-cluster", name, MAX_RATE_OPTION, directoryOption), hasSucceeded));
+                    List.of("fleet", "remove-cluster", name, rateOption, directoryOption), hasSucceeded));
         }
     }
 
