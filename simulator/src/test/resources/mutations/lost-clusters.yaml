@@ -91,8 +91,8 @@
   test: scenario.LostClusterTest#sourceTakesBackTheSlotOfALostTargetAndRefusesItsIndexes
   edits:
     - in: server.move.SlotMover
-      from: "boolean isTargetLost = areLost"
-      to: "boolean isTargetLost = true"
+      from: "lostMoveId = areLost &&"
+      to: "lostMoveId ="
 
 - name: reclaim_accepts_lost_indexes
   rule: The indexes of a lost target are refused

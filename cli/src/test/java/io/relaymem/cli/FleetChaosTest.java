@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.relaymem.cli.support.ShortWarmup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The smallest run of {@code chaos fleet} that has each kind of fault, a move of all slots and a moved node. */
+@ShortWarmup
 class FleetChaosTest {
     @Test
     void fleetKeepsEveryPromiseWhileItChangesUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)

@@ -14,6 +14,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
+import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.client.Change;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.RelaymemClient;
@@ -57,6 +58,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A target is unreachable, lost or removed during a move from c1. Each test adds its own target. */
+@ShortWarmup
 class LostClusterCommandTest {
     private static final SlotMover.Options OPTIONS = new SlotMover.Options(null, false);
     private static final int MEMORY_COUNT = 500;

@@ -43,7 +43,7 @@ public final class Version2IdExport implements RequestIdExport.Sink {
         ByteBuffer output =
                 Buffers.allocate((1 + fingerprints.size()) * Long.BYTES).putLong(watermarkMs);
         fingerprints.forEach(output::putLong);
-        return output.array();
+        return Buffers.readArray(output.flip(), output.limit());
     }
 
     /** Adds what {@link #exportIds} has returned. No other write may run meanwhile. */

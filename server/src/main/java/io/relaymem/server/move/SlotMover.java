@@ -1,6 +1,7 @@
 package io.relaymem.server.move;
 
 import io.relaymem.consensus.view.ClusterView;
+import io.relaymem.engine.move.Move;
 import io.relaymem.engine.move.OutgoingMove;
 import io.relaymem.engine.move.SlotState;
 import io.relaymem.engine.move.SlotTable;
@@ -75,15 +76,12 @@ public final class SlotMover {
      */
     public void skipClusters(Set<String> names, boolean areLost) {
         OutgoingMove outgoing = context.getTable().outgoing();
-        boolean isTargetLost = areLost
-                && outgoing != null
-                && outgoing.seal() != null
-                && names.contains(outgoing.move().target());
         if (!names.equals(skippedNames)) {
             endCheck();
         }
         skippedNames = names;
-        lostMoveId = isTargetLost ? outgoing.move().id() : 0;
+        Move sealedMove = outgoing != null && outgoing.seal() != null ? outgoing.move() : null;
+        lostMoveId = areLost && sealedMove != null && names.contains(sealedMove.target()) ? sealedMove.id() : 0;
     }
 
     public Progress getProgress() {

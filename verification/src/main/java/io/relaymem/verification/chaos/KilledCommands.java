@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +70,8 @@ record KilledCommands(Class<?> mainClass, RandomGenerator random, Consumer<Strin
                 boolean isDue = Polling.pollUntil(TIMEOUT, hasNewStep::isDone) && hasNewStep.join();
                 boolean isKilled =
                         !process.waitFor(isDue ? random.nextInt(MAX_KILL_DELAY_MS) : 1_000, TimeUnit.MILLISECONDS);
-                return new Outcome(process.destroyForcibly().waitFor(), isKilled, lastLine.get());
+                return new Outcome(
+                        process.destroyForcibly().waitFor(), isKilled, Objects.requireNonNull(lastLine.get()));
             } finally {
                 process.destroyForcibly().onExit().join();
             }

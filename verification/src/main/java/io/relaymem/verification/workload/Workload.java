@@ -169,10 +169,11 @@ public final class Workload implements AutoCloseable {
 
     /** Records the view of each present node. The check then expects the final state from all of them. */
     public void sampleViews() {
-        routing.listNodeIds()
-                .forEach(nodeId -> channels.getHttpChannel(nodeId)
-                        .sampleView(/* health= */ true)
-                        .orElseThrow(() -> new ClusterException("node " + nodeId + " does not answer")));
+        for (int nodeId : routing.listNodeIds()) {
+            if (channels.getHttpChannel(nodeId).sampleView(/* health= */ true).isEmpty()) {
+                throw new ClusterException("node " + nodeId + " does not answer");
+            }
+        }
     }
 
     private Call drawCall(ActiveNamespace namespace) {
