@@ -458,6 +458,29 @@ class ProbingClientTest {
     }
 
     @Test
+    void fewRecallsOfUndecidedWritesWaitOnTheNodesAndNewOnesOvertakeTheOthers() {
+        waitUntilAllNodesAreProbed();
+        for (ReportingNode node : nodes) {
+            node.reportedIndex = NEW_INDEX;
+            node.server.dataCommands.clear();
+        }
+        network.setQueueingDelay(Duration.ofMillis(1));
+        List<CompletableFuture<Recall>> delayed = IntStream.range(0, 500)
+                .mapToObj(i -> client.recallAsync("u" + i, Query.get("m1")))
+                .toList();
+
+        network.waitForResult(CompletableFuture.anyOf(delayed.toArray(CompletableFuture[]::new)));
+
+        assertThat(nodes.stream()
+                        .mapToInt(node -> node.server.dataCommands.size())
+                        .sum())
+                .isEqualTo(32);
+        assertThat(recallIndex("idle")).isEqualTo(OLD_INDEX);
+        assertThat(delayed).filteredOn(CompletableFuture::isDone).hasSizeLessThan(100);
+        assertThat(delayed).map(network::waitForResult).allMatch(recall -> recall.index() == BARRIER_INDEX);
+    }
+
+    @Test
     void recallsWithMinIndexAndInvalidNamespacesAreNotProbed() {
         waitUntilAllNodesAreProbed();
 

@@ -1,5 +1,6 @@
 package io.relaymem.bench.relaymem;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.EventLoop;
@@ -103,18 +104,19 @@ final class ApiDriver implements Driver {
         };
     }
 
+    /** All written texts are ASCII without a question mark, so any other character still differs. Latin-1 needs no scan. */
     private RecallReply convertRecall(Recall recall) {
         reply.reset(recall.index());
         for (Memory memory : recall.memories()) {
             tags.clear();
             for (String tag : memory.tags()) {
-                tags.add(tag.getBytes(UTF_8));
+                tags.add(tag.getBytes(ISO_8859_1));
             }
             Double score = memory.score();
             reply.addMemory(
-                    memory.id().getBytes(UTF_8),
+                    memory.id().getBytes(ISO_8859_1),
                     memory.version(),
-                    memory.text().getBytes(UTF_8),
+                    memory.text().getBytes(ISO_8859_1),
                     tags,
                     score == null ? Double.NaN : score);
         }

@@ -69,7 +69,10 @@ final class Call {
     /** Whether the latest attempt of this write asks a follower to forward it to the leader. */
     boolean forwarded;
 
-    /** Whether this write counts against the window of a {@link WriteBacklog}. */
+    /** Whether the next attempt of this recall will probably wait for an election. */
+    boolean awaitsElection;
+
+    /** Whether this call counts against the window of a {@link CallBacklog}. */
     boolean releasedFromBacklog;
 
     @Nullable

@@ -32,7 +32,8 @@ final class ClusterRouter {
     private final ProbePolicy probePolicy;
     private final ProbeSender probeSender;
     private final RecallConfirmer confirmer;
-    private final WriteBacklog writeBacklog = new WriteBacklog(leaderQueue);
+    private final CallBacklog writeBacklog = new CallBacklog(leaderQueue);
+    private final CallBacklog recallBacklog = new CallBacklog(anyNodeQueue);
     private final LeaderTracker leaders;
     private boolean waitsForLeader;
 
@@ -83,6 +84,7 @@ final class ClusterRouter {
 
     void removeQueuedCalls(Consumer<Call> action) {
         writeBacklog.releaseAllCalls();
+        recallBacklog.releaseAllCalls();
         slowNamespaces.removeExcessCalls(0, anyNodeQueue::addLast);
         for (ArrayDeque<Call> queue : List.of(leaderQueue, anyNodeQueue)) {
             queue.forEach(action);
@@ -114,6 +116,7 @@ final class ClusterRouter {
         return !leaderQueue.isEmpty()
                 || !writeBacklog.isEmpty()
                 || !anyNodeQueue.isEmpty()
+                || !recallBacklog.isEmpty()
                 || slowNamespaces.hasWaitingCalls();
     }
 
@@ -126,8 +129,13 @@ final class ClusterRouter {
                 writeBacklog.addCall(call);
             }
         } else if (!call.scan || !slowNamespaces.tryEnqueueCall(call)) {
-            anyNodeQueue.addLast(call);
+            if (call.awaitsElection) {
+                recallBacklog.addCall(call);
+            } else {
+                anyNodeQueue.addLast(call);
+            }
         }
+        call.awaitsElection = false;
     }
 
     /** Sends the queued calls for which a node has capacity. */
@@ -143,6 +151,9 @@ final class ClusterRouter {
         }
         if (!leaderQueue.isEmpty() || !writeBacklog.isEmpty()) {
             sendWrites(nowNanos);
+        }
+        if (!recallBacklog.isEmpty()) {
+            recallBacklog.releaseCalls(nowNanos);
         }
         if (!anyNodeQueue.isEmpty() || slowNamespaces.hasWaitingCalls()) {
             probePolicy.beginFlush(nowNanos);

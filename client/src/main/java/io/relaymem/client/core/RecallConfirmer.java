@@ -110,9 +110,10 @@ final class RecallConfirmer {
             return;
         }
         policy.recordConfirmation(/* confirmed= */ false, core.getNowNanos());
+        call.awaitsElection = policy.findUsableLeader() == null;
         boolean repeats = ++call.repeatCount <= (hasSufficientReports ? MAX_REPEAT_COUNT : 1)
                 && call.path.usesProbes()
-                && policy.findUsableLeader() != null;
+                && !call.awaitsElection;
         call.path = repeats ? RecallPath.REPEATED : RecallPath.BARRIER;
         call.outdatedAttempt = repeats && hasSufficientReports ? attempt : null;
         core.repeatRecall(call);

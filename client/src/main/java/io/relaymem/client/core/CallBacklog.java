@@ -4,13 +4,12 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The writes that a change of the leader or a refusal has delayed. Sent at once, they would become one large batch, for which
- * all new writes and the recalls of most namespaces would wait. So few are in flight at first, beside the new writes. See
- * journal/client-failover.md.
+ * The calls that a change of the leader or a refusal has delayed. They are late already, and sent at once they would make the
+ * new ones late too. So few are in flight at first. See journal/client-failover.md.
  *
  * <p>It uses no lambda: linking one at the first failover would discard the compiled code of its callers.
  */
-final class WriteBacklog {
+final class CallBacklog {
     static final int FIRST_WINDOW_SIZE = 32;
 
     /** Bounds the added delay to about a second, whatever the round trip and the size of the backlog. */
@@ -21,10 +20,13 @@ final class WriteBacklog {
     private final ArrayDeque<Call> sendQueue;
     private final ArrayDeque<Call> waitingCalls = new ArrayDeque<>();
     private final ArrayDeque<Call> releasedCalls = new ArrayDeque<>();
-    private boolean releasing;
+
+    /** Whether the last {@link #releaseCalls} left calls waiting. */
+    private boolean limiting;
+
     private long startNanos;
 
-    WriteBacklog(ArrayDeque<Call> sendQueue) {
+    CallBacklog(ArrayDeque<Call> sendQueue) {
         this.sendQueue = sendQueue;
     }
 
@@ -35,8 +37,9 @@ final class WriteBacklog {
         }
     }
 
+    /** Returns whether no call waits or counts against the window. */
     boolean isEmpty() {
-        return waitingCalls.isEmpty();
+        return waitingCalls.isEmpty() && releasedCalls.isEmpty();
     }
 
     void addCall(Call call) {
@@ -46,17 +49,16 @@ final class WriteBacklog {
 
     /** Moves the oldest calls to the send queue while the window has room. */
     void releaseCalls(long nowNanos) {
-        if (!releasing) {
-            releasing = true;
-            startNanos = nowNanos;
-        }
-        long doublingCount = Math.min((nowNanos - startNanos) / DOUBLING_INTERVAL_NANOS, MAX_DOUBLING_COUNT);
         for (int remaining = releasedCalls.size(); remaining > 0; remaining--) {
             Call call = releasedCalls.removeFirst();
             if (call.releasedFromBacklog && !call.finished) {
                 releasedCalls.addLast(call);
             }
         }
+        if (!limiting && releasedCalls.isEmpty()) {
+            startNanos = nowNanos;
+        }
+        long doublingCount = Math.min((nowNanos - startNanos) / DOUBLING_INTERVAL_NANOS, MAX_DOUBLING_COUNT);
         while (!waitingCalls.isEmpty() && releasedCalls.size() < FIRST_WINDOW_SIZE << doublingCount) {
             Call call = waitingCalls.removeFirst();
             if (!call.finished) {
@@ -65,9 +67,7 @@ final class WriteBacklog {
                 sendQueue.addLast(call);
             }
         }
-        if (waitingCalls.isEmpty()) {
-            releaseAllCalls();
-        }
+        limiting = !waitingCalls.isEmpty();
     }
 
     /** Moves all calls to the send queue, and resets the window. */
@@ -76,6 +76,6 @@ final class WriteBacklog {
             sendQueue.addLast(call);
         }
         releasedCalls.clear();
-        releasing = false;
+        limiting = false;
     }
 }

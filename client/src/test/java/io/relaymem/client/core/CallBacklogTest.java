@@ -1,7 +1,7 @@
 package io.relaymem.client.core;
 
-import static io.relaymem.client.core.WriteBacklog.DOUBLING_INTERVAL_NANOS;
-import static io.relaymem.client.core.WriteBacklog.FIRST_WINDOW_SIZE;
+import static io.relaymem.client.core.CallBacklog.DOUBLING_INTERVAL_NANOS;
+import static io.relaymem.client.core.CallBacklog.FIRST_WINDOW_SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.WriteRequest;
@@ -11,9 +11,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class WriteBacklogTest {
+class CallBacklogTest {
     private final ArrayDeque<Call> released = new ArrayDeque<>();
-    private final WriteBacklog backlog = new WriteBacklog(released);
+    private final CallBacklog backlog = new CallBacklog(released);
     private final List<Call> calls = Stream.generate(
                     () -> new Call(new WriteRequest(new byte[] {'u'}, new byte[] {'r'}, List.of()), 0, null, 0, false))
             .limit(10_000)
