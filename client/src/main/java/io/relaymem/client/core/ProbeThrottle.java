@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Lowers the share of probed recalls while the latency is mostly queueing. Probes can then save little, and unless recalls
- * share them, their packets lengthen the queues. See journal/sparse-clients.md.
+ * share them, their packets lengthen the queues. See journal/low-rate-probe-share.md.
  */
 final class ProbeThrottle {
     private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
