@@ -53,6 +53,17 @@ The constants were chosen by that reasoning, and not tuned. Recall at 10 through
 
 Those figures include two corrections that the MCP server's tests showed. Equal BM25 scores share a rank, since recency had overruled the vectors. And a word with the query's accents scores higher.
 
+On the present analyzer, the facts give 75.8 and the turns 65.3. Other fusions were tried on XQuAD's 1,190 English questions, with its paragraphs and with its sentences as the memories, and
+without the floor of one unique term. None changed the recall at 10 by more than two questions for the better, so the constants stay, and no variant was run on LoCoMo.
+
+| Recall at 10; mean reciprocal rank | Paragraphs | Sentences |
+|---|---|---|
+| Offset 60, keyword weight 2 (kept) | 99.7; 96.2 | 96.1; 82.0 |
+| Offset 60, weight 1 | 99.6; 95.3 | 96.2; 81.9 |
+| Offset 10, weight 2 | 99.9; 96.5 | 96.1; 82.3 |
+| Sum of min-max normalized scores, weight 1 | 99.9; 95.5 | 96.1; 83.5 |
+| The same, weight 2 | 99.6; 96.4 | 95.5; 83.1 |
+
 ## Time
 
 On 2 of 32 AMD EPYC vCPUs of a busy machine, where runs differ by up to a third. docs/search.md has the searches.
@@ -65,6 +76,16 @@ On 2 of 32 AMD EPYC vCPUs of a busy machine, where runs differ by up to a third.
 
 The rest is spread: splitting and hashing words 22%, Lucene for uncached words 17%, the builder's hash map 28%, writing 16%, merging 12%.
 
+## One build in the background (834f48c5)
+
+At first each search advanced the index by itself. Concurrent searches analyzed the same texts and all but one discarded the result, and nothing continued between a timeout and the retry.
+With three nodes on two vCPUs and 400,000 memories, the Java client's first call ended after its 10 s.
+
+A search that finds over 2 MB of new text now starts one `KeywordBuild`, and lends it its own thread and the idle workers. The build continues after the timeout, whose error has the progress. A step's merge now runs while the helpers
+build its batches. In that setting, with other texts, the first call then succeeded after 6.9 s, while its hedge made two nodes build. The third node alone answered after 2.5 s and one `OVERLOADED`.
+
+An answer without the index was rejected: BM25 needs each text's length in terms, so it must analyze all texts too. Indexing before the first search would cost those who never search by text.
+
 ## Mistakes
 
 - The analyzer's tables were static fields at first. A node initializes all its classes when it starts, so every node would have loaded ICU.
@@ -74,8 +95,7 @@ The rest is spread: splitting and hashing words 22%, Lucene for uncached words 1
 
 ## What stands in the way
 
-- The first search of a million memories needs 8 s of CPU on each node, and fails with `OVERLOADED` until then. Nothing continues the index between retries, and concurrent searches repeat each other's work.
-  With three nodes on two vCPUs and 400,000 memories, the Java client's hedge made two nodes build at once, and the first call ended after its 10 s. The second succeeded.
+- The first search of a million memories needs 6 to 8 s of CPU on each node. If the idle CPUs cannot supply that within its timeout, it still gets `OVERLOADED`. Only an index on disk would avoid that.
 - Ranking reads every posting of the query's terms: 1.7 ms for a million memories. MaxScore would skip the common terms, but needs postings in order and an upper bound for each.
 - A hybrid search takes five times as long as one by vector, because both rankings are 50 deep.
 - Two namespaces whose indexes do not fit together evict each other.

@@ -32,7 +32,7 @@ The CPU time hardly differs with 16 clients, which leave few workers to help. So
 The cursor costs a small search four uncontended locks. `SearchBenchmark 300 1000 64` took 8.3 to 11.2 µs before 3d3be063 and 7.8 to 10.5 with it, in eight simultaneous pairs, with
 medians of 9.6 and 9.7. A path without the cursor for one step was written and dropped, since these runs could not show its gain.
 
-## Approximate search: not built
+## Approximate search: first estimates
 
 The aim for `"exact": false` is twice the searches a second of pgvector's HNSW at a recall of 0.97. A user's review measured that at 567 a second on five cores, so it means about 1 to 4 ms of CPU, by its tuning. These estimates
 assume that 3% of a million vectors must be read.
@@ -44,4 +44,4 @@ assume that 3% of a million vectors must be read.
 | Such segments with their own contiguous codes | 0.7 ms | 200 more bytes a vector |
 | Slots sorted by cluster | 0.7 ms | Each removal moves the last vector, and so mixes a block |
 
-All need centroids on each node: assigning a million vectors to 1,024 takes about 10 s with the 4-bit kernel.
+All need centroids on each node: assigning a million vectors to 1,024 takes about 10 s with the 4-bit kernel. [What was built](approximate-search.md) differs from all four.
