@@ -65,6 +65,13 @@ The six parts were built together, so only the following have a gain of their ow
 The workload `embeddings` then met the limits at 60,000 requests/s on 32 vCPUs, in one run of 20 s: recall p99 2.6 ms, write p99 6.8 ms, and 112 µs of the nodes' CPU for a
 request. In a profile at 40,000 requests/s on 12 vCPUs, the first pass had 12% of the nodes' CPU, and waiting and waking 25%.
 
+## Through the network
+
+`./relaymem peers search relaymem --namespaces 60 --memories 1000 --dimension 1536 --clients 16,64,64 --duration 7` ran twice, with three nodes and the client on 2 vCPUs of a busy machine. A search took 317, 213 and 158 µs of
+the nodes' CPU in the first run, and 424, 266 and 212 in the second. The last two figures of each run have the same load, so the JVMs were still warming up, and the earlier 263 to 297 µs after 6 s probably were too.
+
+In a profile at 230 µs, without the compilers: the first pass 36%, loading and scoring the best records 12%, sockets 7%, waking and waiting 9%, and decoding and preparing the query 5%. No part but the first pass, which memory bounds, is large enough to change.
+
 ## Kernels that lost (not committed)
 
 For 1,000 × 1,536 codes, in µs: cached; cold in runs of 24 KiB; cold at random addresses.

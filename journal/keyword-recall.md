@@ -83,6 +83,7 @@ With three nodes on two vCPUs and 400,000 memories, the Java client's first call
 
 A search that finds over 2 MB of new text now starts one `KeywordBuild`, and lends it its own thread and the idle workers. The build continues after the timeout, whose error has the progress. A step's merge now runs while the helpers
 build its batches. In that setting, with other texts, the first call then succeeded after 6.9 s, while its hedge made two nodes build. The third node alone answered after 2.5 s and one `OVERLOADED`.
+`SearchBenchmark 1 1000000 4 clusters keywords` with `-Dhelpers=8` answered its first search after 1.9 s on 12 vCPUs, including the loading of the analyzer (one run).
 
 An answer without the index was rejected: BM25 needs each text's length in terms, so it must analyze all texts too. Indexing before the first search would cost those who never search by text.
 
