@@ -13,14 +13,19 @@ final class BusyDetector {
     private static final double BUSY_REQUESTS_PER_SECOND = 90_000;
     private static final double IDLE_REQUESTS_PER_SECOND = 70_000;
 
+    /** A probed recall waits for no barrier round, so the pauses pay at a lower rate of those. */
+    private static final int EXTRA_PROBED_RECALL_WEIGHT = 2;
+
     private final LongSupplier requestCounter;
+    private final LongSupplier probedRecallCounter;
     private long windowStartNanos;
     private long windowStartCount;
     private boolean isBusy;
 
-    /** {@code requestCounter} returns the number of requests that all loops have served. */
-    BusyDetector(LongSupplier requestCounter, long nowNanos) {
+    /** {@code requestCounter} returns the number of requests that all loops have served, including those of {@code probedRecallCounter}. */
+    BusyDetector(LongSupplier requestCounter, LongSupplier probedRecallCounter, long nowNanos) {
         this.requestCounter = requestCounter;
+        this.probedRecallCounter = probedRecallCounter;
         windowStartNanos = nowNanos;
     }
 
@@ -28,7 +33,8 @@ final class BusyDetector {
     boolean isBusy(long nowNanos) {
         long elapsedNanos = nowNanos - windowStartNanos;
         if (elapsedNanos >= WINDOW_NANOS) {
-            long requestCount = requestCounter.getAsLong();
+            long requestCount =
+                    requestCounter.getAsLong() + EXTRA_PROBED_RECALL_WEIGHT * probedRecallCounter.getAsLong();
             double requestsPerSecond = (requestCount - windowStartCount) * 1e9 / elapsedNanos;
             isBusy = requestsPerSecond >= (isBusy ? IDLE_REQUESTS_PER_SECOND : BUSY_REQUESTS_PER_SECOND);
             windowStartNanos = nowNanos;

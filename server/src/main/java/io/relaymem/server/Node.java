@@ -102,6 +102,9 @@ public final class Node implements AutoCloseable {
                 () -> counters.stream()
                         .mapToLong(RequestCounters::sumSuccessCounts)
                         .sum(),
+                () -> counters.stream()
+                        .mapToLong(RequestCounters::getProbedRecallCount)
+                        .sum(),
                 MonotonicClock.getNanos());
         gracefulStop = new GracefulStop(host, processors, budget);
         operatorEndpoints = new OperatorEndpoints(

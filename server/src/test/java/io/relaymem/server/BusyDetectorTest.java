@@ -8,8 +8,9 @@ import org.junit.jupiter.api.Test;
 
 class BusyDetectorTest {
     private long requestCount;
+    private long probedRecallCount;
     private long nowNanos = -3 * WINDOW_NANOS;
-    private final BusyDetector detector = new BusyDetector(() -> requestCount, nowNanos);
+    private final BusyDetector detector = new BusyDetector(() -> requestCount, () -> probedRecallCount, nowNanos);
 
     private boolean serveWindow(int requestsPerSecond) {
         requestCount += requestsPerSecond * WINDOW_NANOS / 1_000_000_000;
@@ -21,6 +22,15 @@ class BusyDetectorTest {
     void rateBetweenTheThresholdsKeepsTheDecision() {
         assertThat(Stream.of(80_000, 100_000, 80_000, 60_000, 80_000).map(this::serveWindow))
                 .containsExactly(false, true, true, false, false);
+    }
+
+    @Test
+    void probedRecallCountsThreeTimes() {
+        assertThat(serveWindow(32_000)).isFalse();
+
+        probedRecallCount = requestCount;
+
+        assertThat(serveWindow(32_000)).isTrue();
     }
 
     @Test

@@ -19,6 +19,7 @@ public final class RequestCounters {
     private final AtomicLongArray successCounts = new AtomicLongArray(RequestKind.values().length);
     private final AtomicLongArray errorCounts = new AtomicLongArray(ErrorCode.values().length);
     private final AtomicLong redirectCount = new AtomicLong();
+    private final AtomicLong probedRecallCount = new AtomicLong();
     private final NamespaceSampler namespaceSampler = new NamespaceSampler();
 
     public NamespaceSampler getNamespaceSampler() {
@@ -53,6 +54,15 @@ public final class RequestCounters {
 
     public long getRedirectCount() {
         return redirectCount.getOpaque();
+    }
+
+    /** Returns the number of admitted recalls that did not visit the replica. */
+    public long getProbedRecallCount() {
+        return probedRecallCount.getOpaque();
+    }
+
+    void countProbedRecall() {
+        probedRecallCount.setOpaque(probedRecallCount.getPlain() + 1);
     }
 
     void countRequest(RequestKind kind, long latencyNanos) {

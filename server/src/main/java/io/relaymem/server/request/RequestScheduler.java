@@ -122,6 +122,7 @@ public final class RequestScheduler {
         Preconditions.checkArgument(!context.format().isOrdered(), "a local recall needs an unordered format");
         PendingRecall pending = new PendingRecall(context, recall, gate);
         admitRequest(pending);
+        counters.countProbedRecall();
         gatedRecalls.pollGate(pending);
     }
 
