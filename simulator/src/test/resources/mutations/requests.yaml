@@ -174,6 +174,14 @@
       from: "return maxAppliedIndex >= awaitedIndex;"
       to: "return false;"
 
+- name: released_recall_is_queued_last
+  rule: A recall that waited at its gate precedes those that arrived later
+  test: request.RecallGateTest#releasedRecallPrecedesOneThatArrivedLater
+  edits:
+    - in: server.request.RecallQueue
+      from: "recall.receivedNanos - first.receivedNanos < 0"
+      to: "false"
+
 - name: leader_reports_no_leader
   rule: A write that times out before the leader's next batch gets OVERLOADED
   test: request.DeadlineTest#leaderReportsATimeoutBeforeItsNextBatchAsOverload

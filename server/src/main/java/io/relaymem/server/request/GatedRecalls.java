@@ -2,6 +2,8 @@ package io.relaymem.server.request;
 
 import io.relaymem.api.RequestException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,7 @@ final class GatedRecalls {
 
     private final RequestScheduler scheduler;
     private final ArrayDeque<PendingRecall> waitingRecalls = new ArrayDeque<>();
+    private final List<PendingRecall> releasedRecalls = new ArrayList<>();
 
     // Each side writes its own field before it reads the other, so no wake-up is lost.
     private volatile long awaitedIndex = NO_INDEX;
@@ -25,19 +28,26 @@ final class GatedRecalls {
 
     /** Queues, keeps or fails {@code recall}, as its gate decides. */
     void pollGate(PendingRecall recall) {
+        if (tryRelease(recall)) {
+            scheduler.recalls.enqueueRecall(recall);
+        }
+    }
+
+    /** Keeps or fails {@code recall}, unless its gate lets it run. */
+    private boolean tryRelease(PendingRecall recall) {
         RecallGate.Action action;
         try {
             action = Objects.requireNonNull(recall.gate).poll(scheduler.getNowNanos());
         } catch (RequestException e) {
             scheduler.failRequest(recall, e);
-            return;
+            return false;
         }
         if (action == RecallGate.Action.WAIT) {
             waitingRecalls.add(recall);
-        } else {
-            recall.provisional = action == RecallGate.Action.ANSWER_PROVISIONALLY;
-            scheduler.recalls.enqueueRecall(recall);
+            return false;
         }
+        recall.provisional = action == RecallGate.Action.ANSWER_PROVISIONALLY;
+        return true;
     }
 
     void pollGates() {
@@ -45,8 +55,13 @@ final class GatedRecalls {
             hasProgress = false;
         }
         for (int remaining = waitingRecalls.size(); remaining > 0; remaining--) {
-            pollGate(waitingRecalls.remove());
+            PendingRecall recall = waitingRecalls.remove();
+            if (tryRelease(recall)) {
+                releasedRecalls.add(recall);
+            }
         }
+        scheduler.recalls.enqueueByArrival(releasedRecalls);
+        releasedRecalls.clear();
     }
 
     /** Publishes the lowest awaited index, and returns the nanoseconds until the gates must be polled again. */

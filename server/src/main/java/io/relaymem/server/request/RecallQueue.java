@@ -67,6 +67,10 @@ final class RecallQueue {
         roundEntryCount++;
     }
 
+    boolean arrivedBeforeFirst(PendingRecall recall) {
+        return entries.peek() instanceof PendingRecall first && recall.receivedNanos - first.receivedNanos < 0;
+    }
+
     /** Returns the next recall. The queue must not be empty. */
     PendingRecall removeNext() {
         while (true) {

@@ -4,6 +4,7 @@ import io.relaymem.api.RequestException;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.engine.MemoryEngine;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Executes one loop's recalls that have passed their barrier or gate, in time slices, or passes them to the workers. */
@@ -30,6 +31,24 @@ final class RecallScheduler {
     void enqueueRecall(PendingRecall recall) {
         recall.queuedNanos = scheduler.getNowNanos();
         queue.addLast(recall);
+    }
+
+    /**
+     * Queues {@code recalls}, which have waited and are in arrival order. Those that arrived before the first queued recall
+     * precede it, so that the two waits do not add up.
+     */
+    void enqueueByArrival(List<PendingRecall> recalls) {
+        int earlierCount = 0;
+        while (earlierCount < recalls.size() && queue.arrivedBeforeFirst(recalls.get(earlierCount))) {
+            earlierCount++;
+        }
+        for (int index = earlierCount - 1; index >= 0; index--) {
+            recalls.get(index).queuedNanos = scheduler.getNowNanos();
+            queue.addFirst(recalls.get(index));
+        }
+        for (int index = earlierCount; index < recalls.size(); index++) {
+            enqueueRecall(recalls.get(index));
+        }
     }
 
     /** A deferred recall has been through the queue already, so it runs next. */

@@ -8,6 +8,8 @@ import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.script.Script;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** A gated recall is answered provisionally, and again when its index is applied or its gate's deadline passes. */
@@ -58,6 +60,45 @@ class RecallGateTest extends RequestScenario {
 
         assertThat(memoryCounts).containsExactly(0, 0);
         assertThat(call.getLatencyNanos()).isBetween(10 * MILLISECOND, 11 * MILLISECOND);
+    }
+
+    @Test
+    void releasedRecallPrecedesOneThatArrivedLater() {
+        List<String> answeredNames = new ArrayList<>();
+        AtomicBoolean hasLaterArrived = new AtomicBoolean();
+        var connection = server.openConnection(Protocol.RESP_UNORDERED);
+        RecallGate earlierGate = new ConditionGate(hasLaterArrived::get);
+        connection.sendCall(createRecall(Script.NAMESPACE).withGate(earlierGate, _ -> answeredNames.add("earlier")));
+        script.commitWrite(LEADER_ID);
+
+        RecallGate laterGate = new ConditionGate(() -> !hasLaterArrived.getAndSet(true));
+        connection.sendCall(createRecall(Script.NAMESPACE).withGate(laterGate, _ -> answeredNames.add("later")));
+        server.runUntilIdle();
+
+        assertThat(answeredNames).containsExactly("earlier", "later");
+    }
+
+    private final class ConditionGate implements RecallGate {
+        private final BooleanSupplier isOpen;
+
+        ConditionGate(BooleanSupplier isOpen) {
+            this.isOpen = isOpen;
+        }
+
+        @Override
+        public Action poll(long nowNanos) {
+            return isOpen.getAsBoolean() ? Action.ANSWER : Action.WAIT;
+        }
+
+        @Override
+        public long getDeadlineNanos() {
+            return node.getClock().getMonotonicNanos() + 100 * MILLISECOND;
+        }
+
+        @Override
+        public long getAwaitedIndex() {
+            return Long.MAX_VALUE;
+        }
     }
 
     private Call sendGatedRecall() {
