@@ -45,7 +45,7 @@ final class ClusterRouter {
         this.core = core;
         ranking = new NodeRanking(core, nodes);
         planner = new RecallPlanner(core, nodes, ranking, nowNanos);
-        slowNamespaces = new SlowNamespaces(nodes, hedgePolicy);
+        slowNamespaces = new SlowNamespaces(nodes, hedgePolicy, nowNanos);
         probePolicy = new ProbePolicy(nodes, nowNanos);
         probeSender = new ProbeSender(nodes, probePolicy, hedgePolicy);
         confirmer = new RecallConfirmer(core, probePolicy, probeSender, this);
@@ -343,6 +343,10 @@ final class ClusterRouter {
         if (nodes.stream().filter(Node::isResponsive).count() <= 2) {
             nodes.forEach(Node::resetHedging);
         }
+    }
+
+    void onConnectionLost(long nowNanos) {
+        slowNamespaces.recordConnectionLoss(nowNanos);
     }
 
     /** A node has failed, or has ended its silence. */

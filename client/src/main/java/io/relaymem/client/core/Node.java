@@ -369,6 +369,7 @@ final class Node {
         // The node's other connections are probably closing too.
         health.beginExclusion(core.getNowNanos());
         if (wasReady) {
+            router.onConnectionLost(core.getNowNanos());
             reporter.suspendProbes(core.getNowNanos());
         }
     }

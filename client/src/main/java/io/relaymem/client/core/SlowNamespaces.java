@@ -4,6 +4,7 @@ import io.relaymem.api.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class SlowNamespaces {
     private static final int SLOT_COUNT = 512;
     private static final int MIN_SCANS_PER_NODE = 2;
+
+    /** Exceeds an election after the leader's connections have closed. */
+    private static final long ELECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     static final Refusal QUEUED =
             new Refusal(ErrorCode.OVERLOADED, "the namespace gets more slow scans than the nodes can serve", 0);
 
@@ -27,10 +32,22 @@ final class SlowNamespaces {
 
     private final HedgePolicy hedgePolicy;
     private final List<Node> nodes;
+    private long electionEndNanos;
 
-    SlowNamespaces(List<Node> nodes, HedgePolicy hedgePolicy) {
+    static {
+        // Otherwise the first slow scan would discard the compiled code that sends and ends every attempt.
+        var _ = new NamespaceScans(0, 0);
+    }
+
+    SlowNamespaces(List<Node> nodes, HedgePolicy hedgePolicy, long nowNanos) {
+        electionEndNanos = nowNanos;
         this.nodes = nodes;
         this.hedgePolicy = hedgePolicy;
+    }
+
+    /** During an election, the recalls of namespaces with an undecided write are overtaken too. */
+    void recordConnectionLoss(long nowNanos) {
+        electionEndNanos = nowNanos + ELECTION_NANOS;
     }
 
     boolean hasWaitingCalls() {
@@ -159,7 +176,9 @@ final class SlowNamespaces {
         }
         NamespaceScans scans = findScans(call.namespaceHash);
         // The latency alone would also select the scans that waited in the queue of a busy node.
-        if (scans == null && overtakingNanos > hedgePolicy.getSlowScanNanos()) {
+        if (scans == null
+                && overtakingNanos > hedgePolicy.getSlowScanNanos()
+                && attempt.sentNanos() - electionEndNanos >= 0) {
             scans = tryAddScans(call.namespaceHash, attempt.sentNanos());
         }
         if (scans == null) {
