@@ -20,6 +20,7 @@ import io.relaymem.bench.spi.Sharding;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.ClientType;
 import io.relaymem.bench.workload.Workload;
+import io.relaymem.server.loop.TimeSlice;
 import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -53,7 +54,8 @@ public final class LoadGenerator implements AutoCloseable {
         SplittableRandom seeds = new SplittableRandom(seed);
         for (int number = 0; number < threadCount; number++) {
             EventLoop loop = loops.next();
-
+            // Otherwise a woken thread can wait for milliseconds behind this process's compiler.
+            loop.execute(TimeSlice.EVENT_LOOP::applyToCurrentThread);
             Driver driver = ClientPool.openClients(target, workload, loop, number, threadCount);
             threads.add(new GeneratorThread(
                     number,
