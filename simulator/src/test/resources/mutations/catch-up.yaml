@@ -55,3 +55,27 @@
     - in: consensus.snapshot.WalRetention
       from: "(hasProgress ||"
       to: "(true ||"
+
+- name: leader_ignores_a_needed_download
+  rule: A leader stays while a download that its quorum needs advances
+  test: scenario.SlowDownloadTest#leaderStaysWhileTheDownloadThatItsQuorumNeedsAdvances
+  edits:
+    - in: consensus.replication.Leader
+      from: "envelope.hasHint(Envelope.DOWNLOADING)"
+      to: "false"
+
+- name: leader_waits_for_a_stalled_download
+  rule: A download without progress keeps no leader
+  test: scenario.SlowDownloadTest#leaderStepsDownIfTheDownloadThatItsQuorumNeedsStalls
+  edits:
+    - in: consensus.snapshot.Snapshots
+      from: "&& download.isAdvancing(nowNanos)"
+      to: ""
+
+- name: leader_waits_for_an_unneeded_download
+  rule: A download keeps no leader if a peer reaches a quorum without it
+  test: scenario.SlowDownloadTest#leaderStepsDownIfAFollowerReachesAQuorumWithoutTheDownload
+  edits:
+    - in: consensus.snapshot.DownloadHints
+      from: "return quorum.hasCurrentMajority();"
+      to: "return false;"

@@ -58,7 +58,7 @@
 
 - name: pre_vote_ignores_rival
   rule: After repeated elections, a node that learns of a rival's epoch in its pre-vote waits for that rival
-  test: SlowElectionTest#nineOfTenElectionsEndWithinTwelveFsyncs
+  test: SlowElectionTest#nineOfTenElectionsEndWithinNineFsyncs
   edits:
     - in: consensus.election.Election
       from: "if (revealsRival)"
@@ -85,5 +85,21 @@
   test: scenario.ElectionBackoffTest#candidateWithALowerEpochIsElectedWithinASecond
   edits:
     - in: consensus.election.Election
-      from: "(context.getMembership().voterMask() & ~grantorMask) == 0"
+      from: "coversReachableVoters(grantorMask)"
       to: "false"
+
+- name: pre_vote_waits_for_an_unreachable_node
+  rule: A node does not wait for a rival if all reachable voters grant its pre-vote
+  test: scenario.ElectionBackoffTest#candidateWithALowerEpochIsElectedWithinASecondWithoutOneNode
+  edits:
+    - in: consensus.election.Election
+      from: "|| !peers.isReachable(nodeId, context.getNowNanos())"
+      to: ""
+
+- name: candidate_grants_during_its_backoff
+  rule: A candidate refuses pre-votes until its own backoff has ended
+  test: SlowElectionTest#nineOfTenElectionsEndWithinNineFsyncs
+  edits:
+    - in: consensus.election.Election
+      from: "|| (round.isActive() && nowNanos - supportEndNanos < 0)"
+      to: ""

@@ -125,9 +125,9 @@ public final class Replica {
                 peers.getRoundTrips(),
                 state.getSyncQueue(),
                 context.getTimeouts().electionNanos());
-        legacyElection = new Election(state, new LeaseRules(state), legacyLeader, stepDuration);
-        raftElection = new Election(state, new VoteRules(state), raftLeader, stepDuration);
-        follower = new Follower(state, layer -> getElection(layer).onLeaderContact(peers));
+        legacyElection = new Election(state, new LeaseRules(state), legacyLeader, stepDuration, peers);
+        raftElection = new Election(state, new VoteRules(state), raftLeader, stepDuration, peers);
+        follower = new Follower(state, layer -> getElection(layer).onLeaderContact());
         handoff =
                 new Handoff(state, raftLeader, stepDuration, candidates -> transferLeadership(Layer.RAFT, candidates));
 

@@ -43,12 +43,12 @@ class SlowElectionTest {
 
     /** Asserts a percentile, because any change to the messages changes what one seed does. All must end before the timeout. */
     @Test
-    void nineOfTenElectionsEndWithinTwelveFsyncs() {
+    void nineOfTenElectionsEndWithinNineFsyncs() {
         List<Integer> durationsMs = IntStream.range(0, 100)
                 .mapToObj(seed -> measureElectionMs(500, seed))
                 .toList();
 
-        assertThat(durationsMs).filteredOn(durationMs -> durationMs > 6_000).hasSizeLessThan(10);
+        assertThat(durationsMs).filteredOn(durationMs -> durationMs > 4_500).hasSizeLessThan(10);
         assertThat(durationsMs).allMatch(durationMs -> durationMs < TIMEOUT_MS);
     }
 

@@ -12,6 +12,7 @@ import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.consensus.view.Membership;
 import org.jspecify.annotations.Nullable;
 
 /** Failure detection, pre-vote and candidacy in one layer, and this node's answers to other candidates. */
@@ -28,6 +29,7 @@ public final class Election {
     private final ReplicaContext context;
     private final Timeouts timeouts;
     private final ElectionRules rules;
+    private final PeerTable peers;
     private final Layer layer;
     private final QuorumRound round;
     private final StepDuration stepDuration;
@@ -60,10 +62,12 @@ public final class Election {
     /** The nodes that have granted the last pre-vote. */
     private int grantorMask;
 
-    /** Whether that pre-vote has revealed a higher epoch, for whose candidate this node waits unless all voters grant. */
+    /** Whether that pre-vote has revealed a higher epoch, for whose candidate this node waits unless all reachable voters grant. */
     private boolean isAwaitingRival;
 
-    public Election(ReplicaState state, ElectionRules rules, Leader leader, StepDuration stepDuration) {
+    public Election(
+            ReplicaState state, ElectionRules rules, Leader leader, StepDuration stepDuration, PeerTable peers) {
+        this.peers = peers;
         this.state = state;
         this.context = state.getContext();
         this.timeouts = context.getTimeouts();
@@ -83,7 +87,7 @@ public final class Election {
         return round;
     }
 
-    public void onLeaderContact(PeerTable peers) {
+    public void onLeaderContact() {
         resetBackoff();
         int leaderId = state.getLayer(layer).getLeaderId();
         failureDetector.recordContact(
@@ -171,7 +175,7 @@ public final class Election {
         // A node with a hung disk never sends its vote, so its pre-vote would start an election that cannot succeed.
         boolean granted = !supportsOther(candidateId)
                 && !state.getSyncQueue().isStalled()
-                && !round.isProgressing(nowNanos)
+                && !isAwaitingOwnRound(nowNanos)
                 && state.canSupplyLog(request.logEnd())
                 && rules.acceptsCandidateLog(request.logEnd());
         // Of two nodes that ask at the same time, the higher id yields, so that they do not split the vote.
@@ -196,6 +200,7 @@ public final class Election {
             return;
         }
         grantorMask |= reply.granted() ? 1 << nodeId : 0;
+
         if (preVotes == null) {
             state.observeEpoch(layer, reply.epoch());
             campaignIfUnopposed();
@@ -236,15 +241,25 @@ public final class Election {
         QuorumRound.sendReply(state, candidateId, request, granted);
     }
 
-    /** A candidate refuses pre-votes until its round times out, so the rival has given up. */
+    /** A candidate refuses pre-votes while it awaits its round, so the rival has given up or is unreachable. */
     private void campaignIfUnopposed() {
-        if ((context.getMembership().voterMask() & ~grantorMask) == 0) {
+        Membership membership = context.getMembership();
+
+        if (coversReachableVoters(grantorMask)
+                && Integer.bitCount(grantorMask & membership.voterMask()) >= membership.getMajority()) {
             startCampaign();
         }
     }
 
+    private boolean coversReachableVoters(int nodeMask) {
+        return context.getMembership().listVoters().stream()
+                .allMatch(
+                        nodeId -> (nodeMask & (1 << nodeId)) != 0 || !peers.isReachable(nodeId, context.getNowNanos()));
+    }
+
     private void startPreVote() {
         grantorMask = 0;
+
         isAwaitingRival = false;
         preVoteId = context.ports().random().nextLong();
         preVotes = new Quorum(context.getMembership());
@@ -253,6 +268,11 @@ public final class Election {
         onPreVoteReply(
                 context.getNodeId(),
                 new Message.PreVoteReply(layer, preVoteId, true, state.getEpoch(layer), state.getStatus(layer)));
+    }
+
+    /** A round that has timed out can still be won until this node campaigns again, which the backoff delays. */
+    private boolean isAwaitingOwnRound(long nowNanos) {
+        return round.isProgressing(nowNanos) || (round.isActive() && nowNanos - supportEndNanos < 0);
     }
 
     private boolean isEligible() {

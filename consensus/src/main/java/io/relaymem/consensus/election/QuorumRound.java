@@ -279,7 +279,7 @@ public final class QuorumRound {
         progressNanos = context.getNowNanos();
     }
 
-    private boolean isActive() {
+    boolean isActive() {
         return stage != Stage.IDLE && roleVersion == roleLayer.getRoleVersion();
     }
 

@@ -35,6 +35,12 @@ public record Envelope(
     /** The sender's host has seen no recent pause of its process that would delay a write. */
     public static final int UNDISTURBED = 8;
 
+    /** The sender loads a snapshot, or has recently stored a chunk of one. */
+    public static final int DOWNLOADING = 16;
+
+    /** A peer is {@link #DOWNLOADING}, and the sender reaches a current majority without any such node. */
+    public static final int BYPASSES_DOWNLOADS = 32;
+
     public boolean hasHint(int hint) {
         return (hints & hint) != 0;
     }

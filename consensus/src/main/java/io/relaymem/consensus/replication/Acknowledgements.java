@@ -22,7 +22,7 @@ final class Acknowledgements {
     private final EntryLog log;
     private final Acknowledgement[] latest;
 
-    /** Each node's latest report of a message that is still arriving. It counts for neither commits nor authority. */
+    /** Each node's latest report of a message or snapshot that is still arriving. It counts for neither commits nor authority. */
     private final Map<Integer, Progress> progressByNode = new TreeMap<>();
 
     /** By node, when the leader sent the latest request that it answered, with or without a matching log. */

@@ -132,6 +132,11 @@ public final class Leader {
                     reply.sentNanos()));
         } else if (reply.result() != Message.AppendResult.OLD_EPOCH) {
             acknowledgements.addPresence(envelope.sender(), reply.sentNanos());
+            // A successor would wait for the same download, and might need a later snapshot.
+            if (envelope.hasHint(Envelope.DOWNLOADING)
+                    && peers.findNodesWithHint(Envelope.BYPASSES_DOWNLOADS, context.getNowNanos()) == 0) {
+                acknowledgements.addProgress(envelope.sender(), reply.status(), context.getNowNanos());
+            }
         }
     }
 

@@ -81,6 +81,12 @@ final class ChunkDownload {
         return storedBytes == receivedBytes && receivedBytes < snapshot.byteCount();
     }
 
+    /** Returns whether the download started or stored a chunk within two contact timeouts. */
+    boolean isAdvancing(long nowNanos) {
+        return nowNanos - startNanos - progressDurationNanos
+                <= 2 * context.getTimeouts().getContactNanos();
+    }
+
     /** Requests the chunks that fit the window. */
     void requestChunks() {
         silenceNanos = 0;

@@ -43,6 +43,7 @@ public final class Snapshots implements StorageCommands {
     private final LogCompactor compactor;
     private final FileCompaction compaction;
     private final ChunkServer server;
+    private final DownloadHints hints;
     private final Runnable installListener;
 
     /** Runs an action once the state machine has applied all submitted entries, and so reads no buffer of the log. */
@@ -75,6 +76,7 @@ public final class Snapshots implements StorageCommands {
         this.logBudget = new LogBudget(state, peers, server);
         this.retention = new WalRetention(state, peers, server);
         this.compaction = new FileCompaction(state, server);
+        this.hints = new DownloadHints(state, peers);
         this.latest = latest;
         this.installListener = installListener;
         this.idleActions = idleActions;
@@ -129,6 +131,7 @@ public final class Snapshots implements StorageCommands {
             activity = Activity.CREATING;
             idleActions.runWhenIdle(() -> createSnapshot(compaction.needsSnapshot()));
         }
+        hints.updateHints(isLoading() || (download != null && download.isAdvancing(nowNanos)), nowNanos);
         logBudget.enforceLimits(latest, nowNanos);
         if (latest != null) {
             retention.updateRetention(latest, nowNanos);

@@ -127,6 +127,15 @@ public final class PeerTable {
         return (peers[nodeId].hints & hint) != 0;
     }
 
+    /** Returns the mask of the reachable nodes that have {@code hint}, which may include this one. */
+    public int findNodesWithHint(int hint, long nowNanos) {
+        int nodeMask = 0;
+        for (int nodeId = 1; nodeId < peers.length; nodeId++) {
+            nodeMask |= hasHint(nodeId, hint) && isReachable(nodeId, nowNanos) ? 1 << nodeId : 0;
+        }
+        return nodeMask;
+    }
+
     /** A change makes a report due, so that every peer learns of it. */
     public void setOwnHint(int hint, boolean isSet) {
         if (isSet != hasHint(context.getNodeId(), hint)) {

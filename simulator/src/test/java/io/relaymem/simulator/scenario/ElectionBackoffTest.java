@@ -8,7 +8,6 @@ import io.relaymem.consensus.message.Message;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.network.MessageFilter;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node has campaigned in isolation, and all rounds have timed out. Then only C's pre-votes are delivered. */
 class ElectionBackoffTest extends Scenario {
@@ -25,9 +24,6 @@ class ElectionBackoffTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a higher epoch in a pre-vote reply causes a backoff, unless all voters grant",
-            withExceptions = AssertionError.class)
     void candidateWithALowerEpochIsElectedWithinASecondWithoutOneNode() {
         assertElectedWithinASecond(CAMPAIGN_COUNT + 1, A, B, C, D);
     }

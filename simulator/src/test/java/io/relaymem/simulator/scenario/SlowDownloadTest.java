@@ -1,5 +1,6 @@
 package io.relaymem.simulator.scenario;
 
+import static io.relaymem.consensus.log.Layer.RAFT;
 import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** E downloads a snapshot from A. A slow download completes, and a failing one does not delay A's own snapshots. */
 class SlowDownloadTest extends Scenario {
@@ -66,18 +66,36 @@ class SlowDownloadTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "A node answers no offer while it downloads", withExceptions = AssertionError.class)
     void leaderStaysWhileTheDownloadThatItsQuorumNeedsAdvances() {
         List<Event> eventsOfA = recordEvents(A);
-        Interceptor link = holdMessages(MessageFilter.ofType(Message.ChunkReply.class));
-        script.runOnly(A, B, E).runUntil("A sends a chunk", link::hasPackets);
+        script.runOnly(A, B, E);
 
-        for (int count = 0; count < 10; count++) {
-            script.runFor(250 * MILLISECOND);
-            script.getNetwork().deliverPacket(link.getPackets().get(count));
-        }
+        deliverChunksSlowly(10);
 
         assertThat(eventsOfA).doesNotContain(Event.STEPPED_DOWN);
+    }
+
+    @Test
+    void leaderStepsDownIfTheDownloadThatItsQuorumNeedsStalls() {
+        script.runOnly(A, B, E);
+
+        deliverChunksSlowly(1);
+        script.runFor(5 * SECOND);
+
+        assertThat(getNode(A).isLeader(RAFT)).isFalse();
+    }
+
+    @Test
+    void leaderStepsDownIfAFollowerReachesAQuorumWithoutTheDownload() {
+        script.runAll();
+        for (int nodeId : List.of(C, D)) {
+            script.getNetwork().blockLink(A, nodeId);
+            script.getNetwork().blockLink(nodeId, A);
+        }
+
+        deliverChunksSlowly(12);
+
+        assertThat(getNode(A).isLeader(RAFT)).isFalse();
     }
 
     @Test
@@ -114,6 +132,15 @@ class SlowDownloadTest extends Scenario {
         int undisturbedMs = measureSnapshotMs(eventsOfA, List.of());
 
         assertThat(measureSnapshotMs(eventsOfA, requests.getPackets())).isLessThan(4 * undisturbedMs);
+    }
+
+    private void deliverChunksSlowly(int chunkCount) {
+        Interceptor link = holdMessages(MessageFilter.ofType(Message.ChunkReply.class));
+        script.runUntil("A sends a chunk", link::hasPackets);
+        for (int count = 0; count < chunkCount; count++) {
+            script.runFor(250 * MILLISECOND);
+            script.getNetwork().deliverPacket(link.getPackets().get(count));
+        }
     }
 
     /** Returns the duration of A's next snapshot, while A receives {@code requests} in every millisecond. */
