@@ -37,6 +37,13 @@ public final class Network {
     private final int[] blockedReceivers;
 
     private final long[][] lastArrivalNanos;
+
+    /** By machine, the rate at which packets from and to it are lost, per 1,000. */
+    private final int[] lossRates;
+
+    /** By receiver, the bytes per second of each bulk connection, or 0 without a limit. */
+    private final long[] bulkRates;
+
     private NetworkFaults faults = NetworkFaults.NONE;
     private long drainedNanos;
 
@@ -52,6 +59,8 @@ public final class Network {
         this.receiver = receiver;
         this.partialReceiver = partialReceiver;
         this.blockedReceivers = new int[machineCount + 1];
+        this.lossRates = new int[machineCount + 1];
+        this.bulkRates = new long[machineCount + 1];
         this.lastArrivalNanos = new long[machineCount + 1][machineCount + 1];
     }
 
@@ -72,6 +81,16 @@ public final class Network {
     /** Limits each connection in one direction of one link, which then has no random faults. */
     public void limitLinkRate(int senderId, int receiverId, long bytesPerSecond) {
         bytesPerSecondByLink.put(new Link(senderId, receiverId), bytesPerSecond);
+    }
+
+    /** Limits the snapshot chunks and fetched entries to {@code receiverId}; 0 ends the limit. */
+    public void limitBulkRate(int receiverId, long bytesPerSecond) {
+        bulkRates[receiverId] = bytesPerSecond;
+    }
+
+    /** Loses {@code lossRate} of 1,000 packets from and to {@code machineId}. As in TCP, each is sent again after 10 or 200 ms, and later ones wait for it. */
+    public void setLossRate(int machineId, int lossRate) {
+        lossRates[machineId] = lossRate;
     }
 
     /** Blocks one direction of one link. */
@@ -106,8 +125,11 @@ public final class Network {
         MessageCodec.encode(envelope, bytes);
         Packet packet =
                 new Packet(senderId, receiverId, MessageCodec.decode(bytes.flip()), Arrays.hashCode(bytes.array()));
-        Long bytesPerSecond = bytesPerSecondByLink.get(new Link(senderId, receiverId));
-        if (bytesPerSecond != null) {
+
+        boolean isBulk = TrafficClass.classifyMessage(packet.message()) == TrafficClass.BULK;
+        long bytesPerSecond =
+                bytesPerSecondByLink.getOrDefault(new Link(senderId, receiverId), isBulk ? bulkRates[receiverId] : 0);
+        if (bytesPerSecond > 0) {
             scheduleSlowArrival(packet, bytes.limit() * EventQueue.SECOND / bytesPerSecond);
             return;
         }
@@ -150,6 +172,10 @@ public final class Network {
             delayNanos = Math.max(
                     faults.latencyNanos() / 2 + random.drawDuration(faults.latencyNanos() / 2),
                     arrivals[packet.receiver()] - events.getNowNanos());
+            int lossRate = Math.max(lossRates[packet.sender()], lossRates[packet.receiver()]);
+            if (lossRate > 0 && random.drawEvent(lossRate)) {
+                delayNanos = Math.max(delayNanos, random.drawChoice(10, 10, 200) * EventQueue.MILLISECOND);
+            }
             arrivals[packet.receiver()] = events.getNowNanos() + delayNanos;
         }
         drainedNanos = Math.max(drainedNanos, events.getNowNanos() + delayNanos);

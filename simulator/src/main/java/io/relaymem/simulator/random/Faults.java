@@ -94,6 +94,11 @@ final class Faults implements ClusterObserver {
         }
     }
 
+    void addGrayFaults(GrayFaults gray) {
+        storageFaults.addAll(Collections.nCopies(storageFaults.size() / 3 + 1, gray::injectFault));
+        allFaults.addAll(Collections.nCopies(allFaults.size() / 2 + 1, gray::injectFault));
+    }
+
     void addHostFaults(HostFaults hosts) {
         storageFaults.addAll(Collections.nCopies(2 * storageFaults.size(), hosts::injectFault));
         allFaults.addAll(Collections.nCopies(allFaults.size(), hosts::injectFault));

@@ -27,6 +27,7 @@ public final class RandomActivity {
     private @Nullable UpgradeFaults upgradeFaults;
     private @Nullable MembershipFaults membershipFaults;
     private @Nullable ExclusionFaults exclusionFaults;
+    private @Nullable GrayFaults grayFaults;
     private Runnable lateRetries = () -> {};
 
     public RandomActivity(Script script) {
@@ -94,6 +95,12 @@ public final class RandomActivity {
         cluster.addObserver(exclusionFaults);
         workload.setOperator(exclusionFaults::proposeRandomExclusion);
         schedule.preferIncludedVoters();
+    }
+
+    /** Adds the {@link GrayFaults} to the faults that this run can draw, and to its liveness check. */
+    void enableGrayFaults() {
+        grayFaults = new GrayFaults(script, schedule, workload, diskFaultBound);
+        faults.addGrayFaults(grayFaults);
     }
 
     /** Adds the {@link HostFaults} to the faults that this run can draw. */
@@ -175,6 +182,9 @@ public final class RandomActivity {
         if (exclusionFaults != null) {
             exclusionFaults.stopReboots();
         }
+        if (grayFaults != null) {
+            grayFaults.endFaults();
+        }
         schedule.cancelActions();
         LivenessCheck check = new LivenessCheck(script).endFaults();
         if (!check.hasQualifiedQuorum(cluster.getNodes())) {
@@ -206,6 +216,9 @@ public final class RandomActivity {
             check.requireCompleteMigration(healthyNodes);
         }
         check.endFaults().requireProgress();
+        if (grayFaults != null) {
+            grayFaults.requireProgress(check);
+        }
         lateRetries.run();
         if (upgradeFaults != null) {
             upgradeFaults.requireFinalization();

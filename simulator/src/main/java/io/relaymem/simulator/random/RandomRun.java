@@ -32,6 +32,9 @@ public final class RandomRun {
     private static final int MEMBERSHIP_SEED_INTERVAL = 19;
     private static final int EXCLUSION_SEED_INTERVAL = 29;
 
+    /** Four of this many seeds have gray faults. */
+    private static final int GRAY_SEED_INTERVAL = 37;
+
     /** What a run did. {@code failure} is null if it passed. */
     public record Result(
             long seed,
@@ -142,6 +145,9 @@ public final class RandomRun {
         }
         if (Math.floorMod(seed, VERSION_SEED_INTERVAL) < 3) {
             activity.enableUpgradeFaults();
+        }
+        if (Math.floorMod(seed, GRAY_SEED_INTERVAL) < 4) {
+            activity.enableGrayFaults();
         }
         if (Math.floorMod(seed, 3) == 1) {
             activity.enableRequestIdFaults(seed);

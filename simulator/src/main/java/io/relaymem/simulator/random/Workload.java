@@ -9,6 +9,7 @@ import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.event.SeededRandom;
+import io.relaymem.simulator.network.NodeMasks;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -23,6 +24,7 @@ final class Workload {
     private final Phase targetPhase;
 
     private Consumer<SimulatedNode> operator = this::submitMigrationCommand;
+    private int unreachableMask;
 
     Workload(SimulatedCluster cluster, Schedule schedule) {
         this.cluster = cluster;
@@ -54,6 +56,11 @@ final class Workload {
 
     void submitRecall(SimulatedNode node) {
         cluster.submitRecall(node.getId(), requests.drawRecall(requests.drawNamespace()));
+    }
+
+    /** Clients cannot reach the machines in {@code mask}, and ask another one to forward their writes. */
+    void setUnreachableMask(int mask) {
+        unreachableMask = mask;
     }
 
     /** Sends the step that leads from the node's phase towards the run's target, or a command that races with it. */
@@ -96,6 +103,10 @@ final class Workload {
     }
 
     private void submitAttempt(int nodeId, WriteRequest request, boolean forwardable, int remainingCount) {
+        if (NodeMasks.containsNode(unreachableMask, nodeId)) {
+            submitAttempt(schedule.drawNode().getId(), request, true, remainingCount);
+            return;
+        }
         WriteAttempt attempt = cluster.submitWrite(nodeId, request, forwardable);
         attempt.runWhenFinished(() -> {
             if (attempt.isAcknowledged()) {
