@@ -51,3 +51,22 @@ before the rival's reply has arrived, and `SlowElectionTest` passes. The percent
 
 No test required progress while links stay broken. `PartialPartitionTest` breaks half of the directed links outside a fully connected
 majority, and requires writes before, during and after a handoff. It found no failure.
+
+## A candidate granted against itself
+
+The remaining slow elections had one pattern. A candidate's round counted as timed out after 150 ms, because a rival's epoch had reset its count of unfinished rounds, while its backoff was over a second. It then granted a
+rival's pre-vote, which looked unanimous, and was deposed just before its votes arrived. A candidate now refuses pre-votes until its own backoff has ended.
+
+Seeds 0 to 999 with fsyncs of 500 ms:
+
+| Rule | Median | 90th percentile | 99th | Maximum | Above 6 s |
+|---|---|---|---|---|---|
+| Before | 3,250 ms | 5,420 ms | 9,180 ms | 11,550 ms | 63 |
+| After failed elections, wait for the replies of all reachable voters (a wrong guess: the rival's reply was a grant) | 3,090 ms | 5,190 ms | 9,460 ms | 17,670 ms | 68 |
+| **Refuse during the backoff** | 3,390 ms | 3,830 ms | 5,920 ms | 7,480 ms | 7 |
+| Both | 3,370 ms | 3,760 ms | 5,710 ms | 6,400 ms | 5 |
+
+Both together were not worth a second mask and a timeout. At 150 and 250 ms the 90th percentile moved from 2,550 to 2,350 ms and from 3,210 to 3,420 ms. At 800 ms it stays near 11 s, because a round then outlasts the longest
+backoff; real nodes add their measured fsync, which this procedure hides. In the seven slow runs that remain, the three that we traced had a rival that campaigned during a round whose epoch it already knew.
+
+The unanimous pre-vote also needs only the reachable voters now, and a majority, so a node that is down no longer causes the wait.

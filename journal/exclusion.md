@@ -64,10 +64,44 @@ reply has the later generation. The counting node then discards the old copy's r
 `ExclusionRecoveryTest` runs both failures on real processes under checked load, with old disks.
 
 **The first random runs were weak evidence.** `ExclusionRun` with coarse steps and timed faults passed 20,000 seeds, with about 3,000 rejoins beside two current nodes. But of six mutations that lose data, 1,500 seeds caught one. A loss needs
-an exclusion, a commit on a chosen group, two disks of that group from just before it, and an election in another chosen group. `ExclusionEpisodes` draws only such schedules.
+an exclusion, a commit on a chosen group, two disks of that group from just before it, and an election in another chosen group. `ExclusionEpisodes` draws only such schedules, in half of the runs.
+
+| Mutation | First failing seed of 1,500, before | With episodes |
+|---|---|---|
+| A quorum misses two included nodes | none | 30 |
+| R with one current node | none | 792 |
+| R counts a node that is only present | 633 | 61 |
+| Reports omit the exclusion | none | 28 |
+| An excluded node reports | not run | 22 |
+| The exclusion ends together with R | not run | 27 |
+| R without one of N | none | none |
+| An excluded node counts in a barrier | none | none |
+| R before its exclusion commits | not run | none |
+
+The last three rest on their scenarios and on the argument. With episodes, the seeds 1 to 1,000 and 100,001 to 120,000 passed, with about 13,000 rejoins beside two current nodes.
 
 **A bug that the liveness check found,** in 5 of 10,000 seeds: the leader measured silence by the time that it resets when a node takes a new generation. So every rejoin looked like silence since the election, and a leader could end the
 recovery quorum just when it needed it. It now keeps a second time. It also measures against its last contact with a quorum, not its clock, so that a leader that is cut off or paused excludes nobody.
+
+## The price
+
+If an excluded node returns as `current` while two included ones are down, the cluster waits where it used to continue. No rule can avoid that. With S = {E}, let C, D and E commit a write while A and B are down. If C and D then
+reboot with old disks and E dies, A and B see exactly the failure that R is meant to survive. So one of the two groups must wait.
+
+`ExclusionAvailabilityTest` runs the same failures with and without exclusion, with the production timeouts. Three failures of a node or a zone begin within 2 minutes, and last 10 s to 5 minutes. A failure that is no reboot ends with a
+`current` node, like a partition. Each row has 500 schedules (`-Davailability.seeds=500 -Davailability.rebootPercent=N -Davailability.deadNode=false`).
+
+| First failure | Reboots | Mean time without writes: without exclusion | With it | Schedules over 2 s better; worse |
+|---|---|---|---|---|
+| A machine is dead for 10 minutes | none | 42 s | 42 s | 0; 0 |
+| | half | 166 s | 86 s | 100; 0 |
+| | all | 317 s | 133 s | 211; 0 |
+| Like the others | none | 29 s | **37 s** | 0; 49 |
+| | half | 57 s | 53 s | 44; 17 |
+| | all | 85 s | 71 s | 74; 0 |
+
+So exclusion loses where long failures overlap and nothing reboots, and wins where a machine stays away. We chose it because its outages end when the failed nodes return, while the others last until an operator replaces
+the dead machine. The weights of these schedules are our assumption, not a measurement of a fleet.
 
 ## The timeout
 

@@ -18,7 +18,7 @@ although only the current node's could complete a quorum.
 **Cost.** A stale node's download starts after the first commit: typically one heartbeat later, or after the needed downloads. That includes an
 unverified node while it acts as stale. A download that is already running continues, and still competes. Not measured on real processes.
 
-## Seed 127383: open
+## Seed 127383: fixed later
 
 **Cause.** All five nodes were unverified, only two had the longest log, and both were at the longest backoff. Each learnt a higher epoch from a pre-vote reply,
 and waited a second for a rival that had given up. The election began 3 s after the faults had ended, and the downloads took 2.3 s. This is the
@@ -34,13 +34,15 @@ Seeds 0 to 299 of `SlowElectionTest`'s procedure with fsyncs of 500 ms:
 
 That result is mixed, and the gain is about a second in a rare state, so the rule stays.
 
-**Test.** `ElectionBackoffTest.candidateWithALowerEpochIsElectedWithinASecond` is expected to fail.
+[Later changes](election-backoff.md#unless-all-voters-grant) adopted it, and `ElectionBackoffTest` passes.
 
-## Step-downs during a needed download: open
+## Step-downs during a needed download: fixed
 
-A model that tested real processes once saw a needed node install three snapshots from three leaders, during an outage of 23 s. `SlowDownloadTest.leaderStaysWhileTheDownloadThatItsQuorumNeedsAdvances` shows the step-down and is expected to fail; the repeated download was not reproduced.
+A model that tested real processes once saw a needed node install three snapshots from three leaders, during an outage of 23 s. `SlowDownloadTest.leaderStaysWhileTheDownloadThatItsQuorumNeedsAdvances` showed the step-down; the repeated download was not reproduced.
 A node that downloads acknowledges no entry, so its leader steps down, and a successor with a later snapshot causes another download. In the two seeds, the same node won
 again and no download restarted.
 
-Reporting a download as `AppendProgress` would keep the leader. It was not built: a leader that reaches only one follower and the downloading node would then stay for the
-whole download, although the other nodes could elect one that commits at once.
+Counting every download as contact would keep the leader, but one that reaches only one follower and the downloading node would then stay for the
+whole download, although the other nodes could elect one that commits at once. So two hints travel with every message. A node says that it downloads while it has stored a chunk within 1.8 s, or loads the snapshot.
+Every node says whether it reaches a current majority without such nodes. The leader counts a download only if no peer does. A stalled download keeps no leader, because another source may work.
+`SlowDownloadTest` has the three cases, each with a mutation. It was not run on real processes.

@@ -1,0 +1,13 @@
+# Gray failures in the random runs
+
+The random runs stopped nodes and links, but never left one slow. `GrayFaults` adds a node without CPU, a lossy node, slow downloads, clients that reach only some nodes, and the resignation that the server's monitor
+would request. The monitor itself reads `/proc` and sockets, and is not simulated.
+
+Two first versions failed, both by the model's fault:
+
+| Version | Result | Cause |
+|---|---|---|
+| A lossy node loses messages | 3 of 2,163 runs missed the liveness deadline | A lost forward costs the write's whole deadline, and five in a row were lost. Peers use TCP, so a lost packet is a delay that also holds back later messages. That is now the model. |
+| A slow catch-up must end in every run | About 20 of 651 runs never caught up | A compaction ends downloads and the retention of the WAL on purpose, and these runs compact every 0.9 to 3.6 s. The check now needs compaction to be off. |
+
+The second is also true of the product: a node whose catch-up takes longer than `compaction_interval_ms`, a day by default, never finishes it under writes.
