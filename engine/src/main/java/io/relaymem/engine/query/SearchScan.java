@@ -234,7 +234,15 @@ public final class SearchScan implements Scan {
         }
         SlotRange range = new SlotRange(vectorIndex, namespace, slots.start(), slots.count(), weights);
         selector.computeBounds(range, signature);
-        scoreInRounds((cutoff, targetCount, selected) -> selector.selectRecords(range, cutoff, targetCount, selected));
+        scoreInRounds(new RangeSelection(selector, range));
+    }
+
+    /** With the nodes' trap limits, creating a capturing lambda is a native call. See journal/engine-cost-in-a-cluster.md. */
+    private record RangeSelection(CandidateSelector selector, SlotRange range) implements CandidateSelection {
+        @Override
+        public float selectRecords(float cutoff, int targetCount, LongArrayList selected) {
+            return selector.selectRecords(range, cutoff, targetCount, selected);
+        }
     }
 
     private void scoreInRounds(CandidateSelection selection) {
