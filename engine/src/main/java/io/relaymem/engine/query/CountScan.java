@@ -16,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the memories that a list would return, by reading the version index backwards. It has no result records. */
-public final class CountScan implements Scan {
+public final class CountScan extends Scan {
     /** The pages and records that one step may read. */
     private static final int MAX_READS_PER_STEP = 256;
 
@@ -116,7 +116,7 @@ public final class CountScan implements Scan {
                 missedRecords.add(record);
             }
         }
-        return Scan.super.runPinnedStep(pin);
+        return super.runPinnedStep(pin);
     }
 
     @Override

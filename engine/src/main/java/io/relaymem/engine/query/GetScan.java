@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a memory by id. One thread reuses an instance. */
-public final class GetScan implements Scan {
+public final class GetScan extends Scan {
     private final LongArrayList results = new LongArrayList(1);
     private @Nullable MemoryStore store;
     private byte[] id = {};

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * A search by text, which a {@link SearchScan} of the same state joins if the request also has a vector. The first step takes
  * a {@link KeywordView}. Indexing and ranking follow it without the lock, and the second step publishes the new segments.
  */
-public final class KeywordScan implements Scan {
+public final class KeywordScan extends Scan {
     /** A filter's postings are used if they have at most this fraction of the memories. */
     private static final int MEMORIES_PER_CANDIDATE = 32;
 

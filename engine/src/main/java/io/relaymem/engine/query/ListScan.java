@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * that pass. It looks for one match beyond the limit, so that the last page has no cursor. After the first page, a
  * {@link RewrittenRecordScan} follows. One thread reuses an instance.
  */
-public final class ListScan implements Scan {
+public final class ListScan extends Scan {
     /** The pages and records that one step may read. */
     private static final int MAX_READS_PER_STEP = 256;
 

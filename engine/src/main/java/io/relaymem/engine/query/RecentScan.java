@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * any time, so the scan reads the header of every record. It starts at the highest version, which soon excludes most of
  * the others. One instance can scan several namespaces in turn.
  */
-public final class RecentScan implements Scan {
+public final class RecentScan extends Scan {
     /** The pages and records that one step may read. */
     private static final int MAX_READS_PER_STEP = 256;
 

@@ -8,20 +8,20 @@ import org.jspecify.annotations.Nullable;
  * A recall's traversal of one namespace, in bounded steps. Each step runs under the shard's read lock. If there is more
  * than one, the namespace is pinned and the writer may change it between them.
  */
-public interface Scan {
+public abstract class Scan {
     /** Precedes the first step. The scan skips the records that expire at or before {@code timeMs}. */
-    void setExpiryTimeMs(long timeMs);
+    public abstract void setExpiryTimeMs(long timeMs);
 
     /** Continues the scan of the state at {@code index}, and returns whether it is complete. */
-    boolean runStep(long namespace, long index);
+    public abstract boolean runStep(long namespace, long index);
 
     /** Runs a step after the first. */
-    default boolean runPinnedStep(Pin pin) {
+    public boolean runPinnedStep(Pin pin) {
         return runStep(pin.getNamespace(), pin.getIndex());
     }
 
     /** Returns whether the last step has left records for {@link #testDeferredRecords}. */
-    default boolean hasDeferredRecords() {
+    public boolean hasDeferredRecords() {
         return false;
     }
 
@@ -29,34 +29,34 @@ public interface Scan {
      * Follows each step, under the pin but without the lock. It runs the filters whose time depends on the size of the
      * records, so that no write waits for them.
      */
-    default void testDeferredRecords() {}
+    public void testDeferredRecords() {}
 
     /** Returns the steps that other threads may run too, or null if too few remain. The caller holds no lock. */
-    default @Nullable SharedWork shareWork(Pin pin) {
+    public @Nullable SharedWork shareWork(Pin pin) {
         return null;
     }
 
     /** Considers the records that the writer removed during the scan. A step may have seen some of them already. */
-    void mergeRemovedRecords(LongArrayList records);
+    public abstract void mergeRemovedRecords(LongArrayList records);
 
     /** Returns whether the completed scan has only prepared an index, so that the recall must begin again. */
-    default boolean needsRestart() {
+    public boolean needsRestart() {
         return false;
     }
 
     /** Ends a scan that was pinned, also after an exception. */
-    default void releaseResources() {}
+    public void releaseResources() {}
 
     /** Returns the records of the result, in order. The list is reused by the next scan. */
-    LongArrayList getResults();
+    public abstract LongArrayList getResults();
 
     /** Returns the score of the result at {@code rank}, or NaN. Follows {@link #getResults}. */
-    default double getScore(int rank) {
+    public double getScore(int rank) {
         return Double.NaN;
     }
 
     /** Returns the cursor of the next page, if there is one. Follows {@link #getResults}. */
-    default byte @Nullable [] getNextCursor() {
+    public byte @Nullable [] getNextCursor() {
         return null;
     }
 }

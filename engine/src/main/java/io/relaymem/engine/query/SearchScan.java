@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * SearchCursor}, scores the most promising records exactly, and then every record whose bound still reaches the k-th best
  * exact score. If the request allows it, an {@link ApproximateSearch} runs instead. One thread reuses an instance.
  */
-public final class SearchScan implements Scan {
+public final class SearchScan extends Scan {
     /** The coarse codes of this many components take about 0.1 ms to read, which a write to the shard may have to wait. */
     private static final int MAX_COMPONENTS_PER_STEP = 2 << 20;
 
