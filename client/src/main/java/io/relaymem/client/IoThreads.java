@@ -72,7 +72,10 @@ final class IoThreads {
         return threads.get(turnIndex);
     }
 
-    /** Records that {@link #getNextThread} has taken a batch. */
+    /**
+     * Records that {@link #getNextThread} has taken a batch, and passes the turn to the thread with the fewest unfinished
+     * requests. In a fixed order, a slow thread would get the most: all that arrive while the others wait for it.
+     */
     synchronized void passTurn(int batchSize, long nowNanos) {
         activeCount = policy.recordBatch(batchSize, nowNanos);
         if (activeCount > threads.size() && !closed) {
@@ -83,7 +86,15 @@ final class IoThreads {
             }
         }
         activeCount = Math.min(activeCount, threads.size());
-        turnIndex = (turnIndex + 1) % activeCount;
+        int firstIndex = turnIndex + 1;
+        int lowestCount = Integer.MAX_VALUE;
+        for (int index = firstIndex; index < firstIndex + activeCount; index++) {
+            int pendingCount = threads.get(index % activeCount).core().getPendingCount();
+            if (pendingCount < lowestCount) {
+                lowestCount = pendingCount;
+                turnIndex = index % activeCount;
+            }
+        }
     }
 
     /** Fails the pending requests and stops the threads. */

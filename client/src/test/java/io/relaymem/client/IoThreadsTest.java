@@ -10,6 +10,7 @@ import io.relaymem.client.core.ClientCore;
 import io.relaymem.client.core.ClusterLayout;
 import io.relaymem.client.core.RespProtocol;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -46,26 +47,52 @@ class IoThreadsTest {
         assertThat(applyLoad(load, requestsPerSecond, busyThreadCount)).isEqualTo(expected);
     }
 
-    private static CompletableFuture<Count> submitCount(SubmissionQueue queue, int number) {
-        var submission = new Submission<>(
+    private static Submission<Count> createCount(int number) {
+        return new Submission<>(
                 Query.list().toCountRequest(Integer.toString(number).getBytes(UTF_8)),
                 ClientCore.SLOT_OF_NAMESPACE,
                 new CompletableFuture<>(),
                 Count.class);
+    }
+
+    private static CompletableFuture<Count> submitCount(SubmissionQueue queue, int number) {
+        Submission<Count> submission = createCount(number);
         queue.addSubmission(submission);
         return submission.future();
+    }
+
+    private static IoThreads createThreeThreads(ScriptedNode node) {
+        ClientOptions options = ClientOptions.DEFAULTS.withProbes(false);
+        List<ClusterLayout> clusters =
+                List.of(ClusterLayout.ofAllSlots(List.of(Addresses.parseAddress(node.getAddress()))));
+        return new IoThreads(
+                loop -> new ClientCore(loop, NioSocketChannel::new, new RespProtocol(options), clusters, options),
+                _ -> (_, _) -> 3);
+    }
+
+    @Test
+    void aThreadWithMoreUnfinishedRequestsGetsNoTurn() throws IOException {
+        try (ScriptedNode node = new ScriptedNode()) {
+            IoThreads threads = createThreeThreads(node);
+            IoThreads.IoThread busy = threads.getNextThread();
+            busy.loop().submit(() -> createCount(0).submitTo(busy.core())).syncUninterruptibly();
+            Set<IoThreads.IoThread> chosen = new HashSet<>();
+
+            for (int turn = 0; turn < 6; turn++) {
+                threads.passTurn(1, 0);
+                chosen.add(threads.getNextThread());
+            }
+            threads.close();
+
+            assertThat(chosen).hasSize(2).doesNotContain(busy);
+        }
     }
 
     @Test
     void threadsTakeTurnsAndCloseFailsTheRequestsOfEach() throws IOException {
         try (ScriptedNode node = new ScriptedNode()) {
             node.replies = () -> "*2\r\n:9\r\n:3\r\n";
-            ClientOptions options = ClientOptions.DEFAULTS.withProbes(false);
-            List<ClusterLayout> clusters =
-                    List.of(ClusterLayout.ofAllSlots(List.of(Addresses.parseAddress(node.getAddress()))));
-            IoThreads threads = new IoThreads(
-                    loop -> new ClientCore(loop, NioSocketChannel::new, new RespProtocol(options), clusters, options),
-                    _ -> (_, _) -> 3);
+            IoThreads threads = createThreeThreads(node);
             SubmissionQueue queue = new SubmissionQueue(threads);
             while (Set.copyOf(node.dataSockets).size() < 3) {
                 assertThat(IntStream.range(0, 500)

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The client without futures or locks: routing, retries, hedging and probes for callers that run on one event loop. Every
- * method except the constructor must be called on that loop.
+ * method except the constructor and {@link #getPendingCount} must be called on that loop.
  *
  * <p>Submissions and replies only change state. One task per event-loop iteration then sends all queued requests, and
  * one timer, which runs only while requests are pending, serves all deadlines.
@@ -154,6 +154,11 @@ public final class ClientCore {
             router.recordRequest(call, nowNanos);
             pacer.recordRequest(pendingCalls.getCount(), nowNanos);
         }
+    }
+
+    /** Returns the number of unfinished requests. On another thread, it may be outdated. */
+    public int getPendingCount() {
+        return pendingCalls.getCount();
     }
 
     /** Returns whether the rate is so high that {@code requestCount} further requests should wait for a larger batch. */

@@ -4,6 +4,7 @@ import io.relaymem.api.ErrorCode;
 import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +33,11 @@ final class PendingCalls {
     /** Never full, so it is never removed. */
     private Block newest = oldest;
 
-    private int count;
+    /** Only the event loop changes it, so it needs no atomic update. */
+    private final AtomicInteger count = new AtomicInteger();
 
     int getCount() {
-        return count;
+        return count.getOpaque();
     }
 
     void addCall(Call call) {
@@ -48,7 +50,7 @@ final class PendingCalls {
         call.block = block;
         call.blockIndex = block.addedCount;
         block.calls[block.addedCount++] = call;
-        count++;
+        count.setOpaque(count.getPlain() + 1);
         call.quota.pendingCount++;
     }
 
@@ -63,7 +65,7 @@ final class PendingCalls {
         if (++block.finishedCount == BLOCK_SIZE) {
             removeBlock(block);
         }
-        count--;
+        count.setOpaque(count.getPlain() - 1);
         call.quota.pendingCount--;
         return true;
     }
