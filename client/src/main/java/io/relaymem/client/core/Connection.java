@@ -41,6 +41,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private final ArrayDeque<Long> oldScans = new ArrayDeque<>();
 
     private final TransferTracker transfers;
+    private final DelayedAcks delayedAcks;
     private final @Nullable String token;
     private long lastTransferNanos;
     private long nextHedgeSequence;
@@ -62,6 +63,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         this.core = core;
         this.node = node;
         this.channel = channel;
+        delayedAcks = new DelayedAcks(channel, nowNanos);
         transfers = new TransferTracker(nowNanos);
         lastTransferNanos = nowNanos;
         lastCancellationCheckNanos = nowNanos;
@@ -105,6 +107,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     }
 
     void writeBytes(OutputBuffer output) {
+        delayedAcks.prepareWrite(core.readClock());
         ByteBuf buffer = channel.alloc().ioBuffer(output.getLength());
         var _ = channel.writeAndFlush(
                 buffer.writeBytes(output.getArray(), 0, output.getLength()),
