@@ -47,6 +47,9 @@ minute for the lead that moves add, and records the skipped range as lost for th
 
 The declaration is in the leader's memory, not in the log: the command repeats it every 2 s, and an interrupted command leaves no order for later leaders.
 
+**A restored target is a lost one too.** It answered `Abort` with "never fenced", which was true only of its backup. If its lost history had fenced and passed the slots on, the source resumed beside their owner.
+The table now records for which slots an import has begun since the last restore. A seal follows an answered `Begin`, so a target without that record has lost its history. It answers `FORGOTTEN`, and the source reclaims instead of resuming.
+
 ## Request ids of f513f7e
 
 They have no slot, and one such id, even an evicted one, blocked every move from its cluster for good.
@@ -68,4 +71,3 @@ On real nodes, an HTTP proxy withholds the target's answer to the fence. A sourc
 
 - Random seeds have no lost clusters: the models of the namespaces cannot undo a lost history.
 - The commands still refuse a backup that has more slots than its cluster now owns, although the nodes could now delete the excess.
-- A source that a restored target tells "not fenced" resumes without the jump.

@@ -165,3 +165,11 @@
     - in: engine.copy.PartitionExport
       from: "if (exported.length > 0) {"
       to: "if (false) {"
+
+- name: restored_target_remembers_its_imports
+  rule: A restored target does not vouch for a move that began before its restore
+  test: scenario.LostClusterTest#sourceDoesNotResumeOnTheWordOfARestoredTargetAlone
+  edits:
+    - in: engine.move.MoveRules
+      from: "begunSlots.clear();"
+      to: ""

@@ -59,8 +59,8 @@ public sealed interface MoveCommand {
     record ConfirmRestore(Initialize initialization, long backupIndex, OwnerFindings findings) implements MoveCommand {}
 
     /**
-     * Takes back the sealed slots of a move whose target is lost, except those that have another owner. Only an operator can know
-     * that the target never serves again.
+     * Takes back the sealed slots of a move whose target is lost, except those that have another owner. Only an operator, or the
+     * target's answer {@link MoveStatus#FORGOTTEN}, can tell that.
      *
      * @param minIndex above every index that the target may have assigned
      */

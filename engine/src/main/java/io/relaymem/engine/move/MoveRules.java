@@ -41,6 +41,7 @@ public final class MoveRules {
     private final List<IncomingMove> incoming;
     private final List<SlotTable.SourceKey> sourceKeys;
     private final List<String> excludedTargets;
+    private final BitSet begunSlots;
     private String clusterName;
     private SlotEntries entries;
     private long ownershipIndex;
@@ -63,6 +64,7 @@ public final class MoveRules {
         this.isRetired = table.isRetired();
         this.excludedTargets = new ArrayList<>(table.excludedTargets());
         this.confirmationIndex = table.confirmationIndex();
+        this.begunSlots = (BitSet) table.begunSlots().clone();
     }
 
     public SlotTable getTable() {
@@ -76,7 +78,8 @@ public final class MoveRules {
                 lastFailure,
                 isRetired,
                 List.copyOf(excludedTargets),
-                confirmationIndex);
+                confirmationIndex,
+                (BitSet) begunSlots.clone());
     }
 
     public MoveStatus applyCommand(MoveCommand command) {
@@ -268,6 +271,7 @@ public final class MoveRules {
         }
         var _ = initializeTable(command.initialization());
         confirmationIndex = position.index();
+        begunSlots.clear();
         discardImports(_ -> true);
         applyFindings(entries.selectSlots(SlotEntry::holdsData), command.findings(), "the cluster was restored");
         return MoveStatus.OK;
@@ -283,7 +287,7 @@ public final class MoveRules {
         }
         InheritedIndexes.Range lostRange = new InheritedIndexes.Range(sealEntry.index() + 1, position.index() - 1);
         changeEntries(record.move().slots(), entry -> entry.withLostRange(lostRange));
-        applyFindings(record.move().slots(), command.findings(), "an operator declared the target lost");
+        applyFindings(record.move().slots(), command.findings(), "the target was lost");
         return MoveStatus.OK;
     }
 
@@ -323,6 +327,7 @@ public final class MoveRules {
                 > command.clockToleranceMs()) {
             return MoveStatus.CLOCK_DIFFERENCE;
         }
+        begunSlots.or(move.slots());
         incoming.add(new IncomingMove(move, timeShiftMs, Collections.nCopies(EngineState.PARTITION_COUNT, 0L)));
         changeEntries(move.slots(), entry -> entry.withState(SlotState.IMPORTING, move.version()));
         return MoveStatus.OK;
@@ -390,7 +395,7 @@ public final class MoveRules {
                             ? entry.withState(SlotState.ABSENT, Math.max(entry.version(), move.version()))
                             : entry);
         }
-        return MoveStatus.ABORTED;
+        return move.slots().stream().allMatch(begunSlots::get) ? MoveStatus.ABORTED : MoveStatus.FORGOTTEN;
     }
 
     private void discardImport(IncomingMove record) {

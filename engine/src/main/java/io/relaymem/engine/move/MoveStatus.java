@@ -25,7 +25,9 @@ public enum MoveStatus {
     MEMORY_FULL,
     MALFORMED,
     /** The target is being removed from the fleet. */
-    RETIRED;
+    RETIRED,
+    /** Like {@link #ABORTED}, but the target does not remember the move's begin, so it may have fenced in a history that it has lost. */
+    FORGOTTEN;
 
     private static final List<MoveStatus> VALUES = List.of(values());
 

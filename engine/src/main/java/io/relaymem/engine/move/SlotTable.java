@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param isRetired whether the cluster accepts no move any more, so that its files can be deleted
  * @param excludedTargets the clusters to which no move starts, because they were removed while they did not answer
  * @param confirmationIndex the index of the last {@link MoveCommand.ConfirmRestore}, or 0
+ * @param begunSlots the slots of the imports that have begun since then; nobody changes the instance
  */
 public record SlotTable(
         String clusterName,
@@ -32,9 +33,10 @@ public record SlotTable(
         String lastFailure,
         boolean isRetired,
         List<String> excludedTargets,
-        long confirmationIndex) {
+        long confirmationIndex,
+        BitSet begunSlots) {
     public static final SlotTable UNINITIALIZED =
-            new SlotTable("", SlotEntries.ABSENT, 0, null, List.of(), List.of(), "", false, List.of(), 0);
+            new SlotTable("", SlotEntries.ABSENT, 0, null, List.of(), List.of(), "", false, List.of(), 0, new BitSet());
 
     /** The hash of the key with which the nodes of {@code cluster} authenticate their moves. */
     public record SourceKey(String cluster, String keyHash) {}
@@ -136,6 +138,7 @@ public record SlotTable(
                 .putFlag(isRetired)
                 .putList(excludedTargets, (name, writer) -> writer.putText(name))
                 .putLong(confirmationIndex)
+                .putSlots(begunSlots)
                 .toArray();
     }
 
@@ -151,6 +154,7 @@ public record SlotTable(
                 input.getText(),
                 input.getFlag(),
                 input.getList(FieldReader::getText),
-                input.getLong());
+                input.getLong(),
+                input.getSlots());
     }
 }

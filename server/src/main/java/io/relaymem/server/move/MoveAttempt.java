@@ -39,6 +39,7 @@ final class MoveAttempt {
     private boolean maySendFence = true;
 
     private long sealDeadlineNanos;
+    private boolean isForgotten;
     private boolean isSealRequested;
 
     MoveAttempt(MoveContext context, OutgoingMove recorded) {
@@ -75,6 +76,11 @@ final class MoveAttempt {
         }
     }
 
+    /** Returns the id of the sealed move if its target was restored or created again since, and otherwise 0. */
+    long getForgottenMoveId() {
+        return isForgotten ? move.id() : 0;
+    }
+
     SlotMover.Progress getProgress() {
         return new SlotMover.Progress(copy == null ? 0 : copy.getCopiedBytes(), steps.getProblem());
     }
@@ -98,6 +104,9 @@ final class MoveAttempt {
             steps.sendCommand(move.target(), new MoveCommand.Abort(move), status -> {
                 if (status == MoveStatus.FENCED) {
                     releaseSlots();
+                } else if (status == MoveStatus.FORGOTTEN) {
+                    isForgotten = true;
+                    reportStep("the target has lost its record of the move");
                 } else {
                     resumeSlots(status == MoveStatus.ABORTED, failure);
                 }

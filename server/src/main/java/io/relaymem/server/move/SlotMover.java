@@ -58,8 +58,8 @@ public final class SlotMover {
         ClusterView view = context.getView();
         // A short loss of the quorum, or a handoff, is no reason to discard a copy.
         boolean isReplaced = view.leader() != ClusterView.NO_NODE && view.leader() != context.nodeId();
-        pollCheck(isUnconfirmed, view.acceptsWrites(), isReplaced);
         pollAttempt(isUnconfirmed ? null : table.outgoing(), view.acceptsWrites(), isReplaced);
+        pollCheck(isUnconfirmed, view.acceptsWrites(), isReplaced);
         if (purge != null && (isReplaced || purge.isEnded())) {
             purge.end();
             purge = null;
@@ -92,8 +92,10 @@ public final class SlotMover {
     }
 
     private void pollCheck(boolean isUnconfirmed, boolean acceptsWrites, boolean isReplaced) {
-        OutgoingMove lostMove = isUnconfirmed ? null : context.getTable().findOutgoing(lostMoveId);
+        long moveId = lostMoveId == 0 && attempt != null ? attempt.getForgottenMoveId() : lostMoveId;
+        OutgoingMove lostMove = isUnconfirmed ? null : context.getTable().findOutgoing(moveId);
         if (isReplaced || (!isUnconfirmed && lostMove == null)) {
+            lostMoveId = 0;
             endCheck();
         } else if (check == null && acceptsWrites) {
             check = new OwnerCheck(context, skippedNames, lostMove);
@@ -105,7 +107,6 @@ public final class SlotMover {
         if (check != null) {
             check.end();
             check = null;
-            lostMoveId = 0;
         }
     }
 

@@ -223,6 +223,25 @@ class LostClusterTest {
     }
 
     @Test
+    void sourceDoesNotResumeOnTheWordOfARestoredTargetAlone() {
+        script.network.loseCommands(MoveCommand.Fence.class::isInstance);
+        script.startMove(script.source, script.target);
+        script.waitForCommand(MoveCommand.Fence.class);
+        SimulatedBackup backup = createBackup(script.target);
+        script.network.loseCommands(_ -> false);
+        script.waitForState(script.target, SlotState.OWNED);
+        script.network.blockLink("c2", "c1");
+        script.startMove(script.target, script.third);
+        script.waitForState(script.third, SlotState.OWNED);
+
+        restoreCluster(script.target, backup);
+        script.network.unblockLinks();
+        script.waitUntilSettled();
+
+        assertThat(script.getState(script.source)).isEqualTo(SlotState.ABSENT);
+    }
+
+    @Test
     void slotIsNotTakenBackBelowTheIndexesOfTheTarget() {
         fenceWithoutAnswer(script.source);
         long lostIndex = script.commitRemember(script.target, "lost").index();
