@@ -12,6 +12,8 @@ import com.google.common.reflect.Reflection;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.relaymem.api.Credentials;
+import io.relaymem.bench.relaymem.FleetTarget;
+import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cli.support.ShortWarmup;
@@ -102,7 +104,7 @@ class LostClusterCommandTest {
 
     @AfterAll
     static void destroyFleet() {
-        Stream.of("c1", "c2", "c3", "c4")
+        Stream.of("c1", "c2", "c3", "c4", "c5")
                 .forEach(name ->
                         LocalCluster.findCluster(directory.resolve(name)).ifPresent(LocalCluster::destroy));
     }
@@ -125,6 +127,16 @@ class LostClusterCommandTest {
 
         assertThat(refusals).singleElement(THROWABLE).hasMessageContaining("moves no slots to " + targetName);
         assertAllMemoriesArePresent();
+    }
+
+    @Test
+    void benchmarkOmitsAClusterThatIsRemovedDuringItsRun() {
+        try (FleetTarget benchmark = new FleetTarget(LocalFleet.open(directory), /* keepData= */ true, _ -> {})) {
+            runFleet("remove-cluster", targetName).requireOutput();
+
+            assertThat(benchmark.getProcessIds()).hasSize(3);
+            assertThat(benchmark.compareReplicas()).isEqualTo(ReplicaComparison.EQUAL);
+        }
     }
 
     @Test
