@@ -48,6 +48,21 @@ Latency was bad in the first run: recall and write p99 were 344 and 418 ms, and 
 that also deleted and rewrote the third's files, and other processes used 56% of the CPUs. In the second run, the worst
 second had 21 and 57 ms, no more than before the restart (15 and 55 ms), so the catch-up itself is probably not the cause. We have no such figures for the old code.
 
+## A change of the leader during a download
+
+Only the source knew the position of the download. The other nodes kept the log from the peer's last applied position, or nothing for a new member, so a new leader could need a second download.
+
+| Option | Verdict |
+|---|---|
+| The peer reports its download's position | It arrives too late if a node has already released the log after it, and it is a new field. |
+| The source takes a snapshot before it offers one | The offer can then wait for a rewrite of the whole state. |
+| Every node keeps all that it has for a reachable peer that it cannot supply | Chosen, within the snapshot's size. By itself it fails whenever the source's snapshot is older than this node's, which is half of the time. |
+| Also keep the log since the previous snapshot | Chosen for snapshots above 1 GiB, where it costs at most 512 MiB. |
+
+`CatchUpTest.newLeaderContinuesADownloadOfAnEarlierSnapshot` fails without either rule.
+
+`StalledDownloadTest.downloadOutlastsTheLogLimit` had remained an expected failure only because a simulated disk reports no free space by default. With none, no design can keep the log.
+
 ## What stands in the way
 
 - A compaction of the source during a catch-up ends it, and a second download follows. So does a restart of every node that retains the log.

@@ -19,4 +19,7 @@ its spare host in the status, and keeps files that have the latest generation.
 **A wrong guess.** The first version decided at once if nodes were missing and the others reported no quorum. The test then printed "may hold the only copy" for four intact nodes: a rebooted node reports `stale` in its first
 5 s. The command now gives each cluster without a leader 10 s before it concludes anything.
 
+**Measured.** Four clusters of five nodes with TLS and 100,000 memories ran on loopback addresses, without C2, on 20 overloaded AMD EPYC vCPUs. All nodes were killed and lost their witnesses, and one machine in each of three
+clusters stayed down. The fourth cluster resumed by itself. One `fleet repair --spare-hosts --command` took 18.3 s, of which 10 s are that wait, and replaced the three machines in parallel. An export was then equal to the one before.
+
 **Tests.** `FleetRepairTest`, and `SpareHostRepairTest` with TLS on loopback addresses. It has not run on separate machines.

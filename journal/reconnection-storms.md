@@ -43,6 +43,33 @@ burst that fits into one eden costs 170 ms, and then again in the survivor space
 
 Another collector was not tried. It is the real fix for the rest, and its cost on the main job would have to be measured.
 
+## Connected users
+
+They were outside the limits for the whole storm. The same method, one run each; p99 of the other clients' recalls and writes in ms:
+
+| Change, cumulative | Loops | Timeout of 3 s: all served; p99; median pause | Of 1 s |
+|---|---|---|---|
+| The last row above | 3 | 4.4 s; 8.1, 35; 7.5 ms | 4.5 s; 4.9, 28; 10 ms |
+| A filler that is not cleared, and a collection every 64 connections | 3 | 5.2 s; 6.7, 27; 3.2 ms | 6.9 s; 6.1, 36; 3.5 ms |
+| Every 24 (not kept) | 3 | 6.0 s; 7.4, 24; 2.8 ms | 7.0 s; 5.1, 23; 3.3 ms |
+| Every 64, with the loops that a machine of 4 cores chooses | 4 | 3.5 s; 7.4, 29; 3.3 ms | 3.2 s; 5.9, 21; 4.1 ms |
+| No handshakes on the first client loop | 4 | 4.5 s; 6.8, 15; 3.4 ms | 5.0 s; 3.9, 22; 4.0 ms |
+
+- **The pauses were the wrong suspect for writes.** A third of their length changed little. A write passes its connection's loop twice, and that loop was doing handshakes. Active connections are packed on the first loops anyway, so new TLS connections now skip the first client loop.
+- Clearing the filler took 20 ms for each collection, and limited their rate. `allocateUninitializedArray` skips that only in C2's code, so the first collection calls it 200,000 times.
+- A pause has a floor of about 2.5 ms. The committed code collects every 64 handshakes and every 128 new connections, because a count that only oscillates by 100 must cause no collection.
+
+## A full collection
+
+With 10,000 connections it takes 250 ms, and a busy leader's followers wait for 120 ms. Storms cause one, and so does a steady turnover of long-lived connections.
+
+| Option | Verdict |
+|---|---|
+| Resign first | Stock clients follow the leader, which is another storm. |
+| Collect when the connections have just closed | It does nothing for a steady turnover. |
+| A longer timeout whenever the leader has many connections | Every real failure would cost 900 ms instead of 120. |
+| Announce the pause | Chosen. A hint in the leader's messages makes the followers use their longest timeout, from 120 ms before the collection until its end. |
+
 ## What stands in the way
 
 - Connected users are outside the limits for the 5 s of the storm: about 14% of that time is pauses, and a write waits for several threads in turn.

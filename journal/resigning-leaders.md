@@ -99,9 +99,31 @@ in 10 s, which the holdoff allows; we did not record their distance.
 
 At 400,000 requests/s on 20 shared vCPUs, close to saturation, no leader resigned in two runs of 25 s, although two nodes were briefly impaired.
 
+## A leader that is only somewhat slow
+
+With all 26 cases measured ([the table](../docs/gray-failures.md#measurements)), we varied the strength. One run each, with faults of 7 s:
+
+| The leader | Write p99, ms | Resigned |
+|---|---|---|
+| Stopped for 10 of every 100 ms | 13 | No, and rightly |
+| For 20 | 24 | **Never**: the measured share was just below 20% |
+| For 50 | 50 | After 1.0 s |
+| Beside one busy loop; four | 7; 46 | No, and rightly; after 1.3 s |
+| All nodes stopped for 40 of every 100 ms, in turn | 50 | Once, needlessly |
+
+The share of paused time is the wrong measure: what breaks the limit is a pause of 15 ms that hits 1% of the writes. So `frequent_pauses` counts such pauses, and the sampler sleeps for 10 ms instead of 20 to see them.
+
+A lower threshold for the one bit was rejected on paper. Followers would have to report themselves after two pauses, and a starved leader on a slightly noisy machine would then have no successor. A second bit says "at most one pause in 5 s", and only the
+new impairment needs it. If each window has a pause with the same probability on all five nodes, a leader has nine in 25 while some follower has at most one in under 1% of the periods.
+
+The needless transfer was a tie: the leader was starved, and the followers contended, after the same five windows. Three in a row now make a node contended.
+
+On 80 machines with one vCPU each, about 90% busy with 20% steal time, 16 clusters had 22 resignations in 6 minutes, 17 of them in the first minute of a bulk load, and no failed request. That is no cycle, but they gained nothing. Probably the
+steal time kept a saturated process below 70% of its CPU, while its replica thread waited for its other threads. Waits now count only below 50%. That was not run on those machines again.
+
 ## What stands in the way
 
 - One bit cannot say "less starved". With 16 busy loops on the leader's CPU and merely contended followers, the leader stayed.
 - The CPU trigger needs a second, because a shorter one would fire on compilation and on a busy test machine. That second, and the next with the successor's cold code, are outside the limits.
-- A leader that some clients reach stays, and the stock clients that do not reach it stay stuck.
+- A leader that some clients reach stays, and the stock clients that do not reach it stay stuck. A follower that named itself as master after repeated queries would free them, but the nodes must name one leader.
 - Jedis does not refresh its topology after `CLUSTERDOWN`, going by its documented behaviour here, so it should need `topologyRefreshPeriod` to leave a leader without a quorum. Only redis-py was measured.

@@ -10,7 +10,8 @@ was at most 3.1 ms in every second but one, of 5.8, so a lower priority for the 
 | 171 MB; 1 | 13.7, 12.6, 11.8 | 12.0, 11.4, 9.6 |
 | 2,276 MB; 4 | | 11.1, 5.6, 5.4, of which the load took 6.4, 4.3, 4.2 |
 
-**Both targets are missed**: by a factor of two, and with 1.8 s for each GB of the load, including its share of compiling. The slow first run on four cores used 32 s of CPU instead of 18; the cause was not found.
+Both targets were missed then: by a factor of two, and with 1.8 s for each GB of the load, including its share of compiling. The slow first run on four cores used 32 s of CPU instead of 18; the cause was not found.
+[Less compiling on one CPU](#less-compiling-on-one-cpu) followed.
 
 ## Where the time goes
 
@@ -45,6 +46,30 @@ The limit for the data is about 0.6 s, at the 3.5 s of CPU for each GB that comp
 | An archive that the JVM writes when a node exits | Reasoned: a crash and an upgrade, the two restarts that matter, would not have one. |
 
 The tests start nodes from class directories, which no archive covers. `RELAYMEM_NODE_CLASS_PATH_PREFIX` with a jar that has an archive should make them use it; that was not tried.
+
+## Less compiling on one CPU
+
+On one CPU, whatever C2 compiles before the ports open delays them, and most of it pays off only minutes later. A node of 154 MB was restarted in an idle cluster, on one busy vCPU and with the class archive.
+The variants of each group alternated; the noise between minutes is about 1 s.
+
+| Variant | Seconds | C2; C1, s |
+|---|---|---|
+| Defaults | 9.3, 8.6 | 2.1; 1.6 |
+| C1 inlines less | 8.9, 8.5 | 2.2; 1.35 |
+| C1 profiles no branches | 8.4, 7.9 | 2.0; 1.5 |
+| C2 inlines less | 8.3, 7.3 | 1.8; 1.5 |
+| Ten times C2's thresholds, except for the vector kernels | 7.5, 6.6 | 1.0; 1.5 |
+| Second group: four times | 7.7, 8.1 | 1.35; 1.5 |
+| 16 times | 7.2, 6.7 | 0.85; 1.4 |
+| 50 times: the load stays in profiled code | 7.4, 7.8 | 0.6; 1.4 |
+| 16 times, and C1 inlines less | 6.2, 6.2 | 0.75; 1.1 |
+| 16 times, and three times C1's thresholds | 6.4, 6.2 | 0.8; 1.1 |
+| Third group: defaults | 9.1, 8.2, 8.0 | 2.1; 1.5 |
+| **Kept:** 12 times, C1 inlines less, and the engine's warm-up polls less often | 6.4, 5.8, 6.6 | 0.85; 1.1 |
+| **Kept:** also one pipeline of HTTP requests instead of 28 | 5.3, 6.7, 5.9, beside 6.5, 6.4, 6.4 | 0.85; 1.0 |
+
+Higher thresholds for C1 lost although they are as fast: the request warm-up then compiles nothing. The options apply only if the machine, or the affinity of the starting command, has one CPU. A method that runs 1,000 times a second
+is optimized after a minute instead of 5 s, which would cost a short benchmark at a high rate more than the start gains. That cost was not measured.
 
 ## What stands in the way
 
