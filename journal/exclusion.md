@@ -39,7 +39,7 @@ Removing the silent nodes from the voters would need no new rule, and was reject
 It assumes the [tolerated faults](../docs/protocol.md#old-empty-and-corrupt-disks). An **old copy** is a disk that starts as current on a host that its node has left. A replaced machine that still runs is one too.
 
 **Only neighbours meet.** Take the first commit of an entry w, by L in term t, and a leader L' of a later term that lacks w; choose the lowest such term, and for it the lowest index. So L' holds every entry that committed before w. By Raft's
-argument for single changes, the memberships of L and L' are equal or one step apart. If neither allows R, their quorums are a subset of those without an exclusion, and the existing argument holds. Otherwise both have the same S.
+argument for single changes, the memberships of L and L' are equal or one step apart. If neither allows R, their quorums are a subset of those without an exclusion, and the existing argument holds, [as corrected below](#a-hole-that-the-review-found). Otherwise both have the same S.
 
 **Two facts.** (a) Whoever holds a `Rejoin` entry knows its generation, because the message that brought it did. (b) The confirmation round gives an election a moment T at which all its processes had voted and still ran.
 
@@ -82,6 +82,17 @@ The last three rest on their scenarios and on the argument. With episodes, the s
 
 **A bug that the liveness check found,** in 5 of 10,000 seeds: the leader measured silence by the time that it resets when a node takes a new generation. So every rejoin looked like silence since the election, and a leader could end the
 recovery quorum just when it needed it. It now keeps a second time. It also measures against its last contact with a quorum, not its clock, so that a leader that is cut off or paused excludes nobody.
+
+## A hole that the review found
+
+A model that reviewed these rules lost a write with never more than two faulty disks (`DeposedLeaderTest`). A frozen leader A is deposed and excluded without knowing it. B and C reboot with old disks and acknowledge
+A's entry. They then rejoin through R, so no disk is faulty. Finally D is wiped and answers A as the fifth, present node, and A commits by F.
+
+The argument above had taken the existing proof of F for granted, and that assumed that B and C cannot rejoin without A. The same schedule works through a membership change, and through a replacement of A, so **release
+1da26b19 has the hole too**. The 41,000 random runs had not found it.
+
+F's commit lacked what the confirmation round gives an election. The leader now notes when it last received an answer from a new process or generation. An unverified or merely present node counts only with an answer to a later
+request, so all those processes ran at that moment, and their faults count together. That costs one heartbeat in a recovery. It also covers two present nodes among seven, which the reviewer's narrower rule, by our reasoning, would not.
 
 ## The price
 

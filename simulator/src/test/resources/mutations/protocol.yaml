@@ -223,11 +223,19 @@
 
 - name: unverified_ack_unbound
   rule: An unverified acknowledgement counts only from its rejoin entry
-  test: scenario.OldDiskTest#acknowledgementsOfSuccessiveOldDisksDoNotAddUp
+  test: scenario.OldDiskTest#unverifiedNodesCommitNothingBeforeTheirRejoinEntries
   edits:
     - in: consensus.replication.Acknowledgements
       from: "return rejoinIndex != 0 && rejoinIndex <= index;"
       to: "return true;"
+
+- name: unverified_ack_unconditional
+  rule: The acknowledgements of old disks count together only if their processes ran at one moment
+  test: scenario.OldDiskTest#acknowledgementsOfSuccessiveOldDisksDoNotAddUp
+  edits:
+    - in: consensus.replication.Acknowledgements
+      from: "acknowledgement.sentNanos - stableSinceNanos > 0 && hasRejoinThrough(acknowledgement, index)"
+      to: "true"
 
 - name: unverified_is_current
   rule: Without a witness, a quorum needs one more node

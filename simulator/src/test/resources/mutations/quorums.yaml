@@ -19,5 +19,13 @@
   test: scenario.AbsentNodeTest#replacementCompletesTheQuorumBeforeItsDownloadEnds
   edits:
     - in: consensus.replication.Leader
-      from: "acknowledgements.addPresence(envelope.sender(), reply.sentNanos());"
+      from: "acknowledgements.addPresence(envelope.sender(), rejoinToken, reply.sentNanos(), context.getNowNanos());"
+      to: ""
+
+- name: unverified_acknowledgement_precedes_a_new_process
+  rule: An unverified node's acknowledgement counts only for a request that follows the first answer of every process
+  test: scenario.DeposedLeaderTest#leaderThatMissedItsReplacementCommitsNothing
+  edits:
+    - in: consensus.replication.Acknowledgements
+      from: "acknowledgement.sentNanos - stableSinceNanos > 0 &&"
       to: ""

@@ -31,8 +31,14 @@ final class Acknowledgements {
     /** Like {@link #presenceNanos}, but a discarded reply stays, so that a rejoin does not look like silence. */
     private final long[] answerNanos;
 
-    /** When the leader last heard of a new unverified disk. An earlier answer may precede a promise that the disk lost. */
-    private long unverifiedSinceNanos;
+    /** By node, the rejoin token of its latest answer, which identifies the process and its disk generation. */
+    private final long[] answerTokens = new long[ReplicaConfig.MAX_NODE_COUNT];
+
+    /**
+     * When the leader last received an answer with a new token. The processes that answer a later request all ran at this moment, so
+     * their disks cannot have been faulty one after the other.
+     */
+    private long stableSinceNanos;
 
     private long quorumContactNanos;
     private long currentMajorityContactNanos;
@@ -43,7 +49,7 @@ final class Acknowledgements {
         this.presenceNanos = new long[ReplicaConfig.MAX_NODE_COUNT];
         Arrays.fill(presenceNanos, electedNanos);
         this.answerNanos = presenceNanos.clone();
-        this.unverifiedSinceNanos = electedNanos;
+        this.stableSinceNanos = electedNanos;
         this.quorumContactNanos = electedNanos;
         this.currentMajorityContactNanos = electedNanos;
         this.latest = new Acknowledgement[ReplicaConfig.MAX_NODE_COUNT];
@@ -53,18 +59,19 @@ final class Acknowledgements {
     /** Stores {@code received}. A new incarnation may have lost its disk, so it replaces the old one even if lower. */
     void add(Acknowledgement received, long nowNanos) {
         Acknowledgement previous = latest[received.nodeId - 1];
-        if (received.status == DiskStatus.UNVERIFIED
-                && (previous.status != received.status || previous.rejoinToken != received.rejoinToken)) {
-            unverifiedSinceNanos = nowNanos;
-        }
+
         if (previous.rejoinToken != received.rejoinToken || received.index >= previous.index) {
             latest[received.nodeId - 1] = received;
         }
-        addPresence(received.nodeId, received.sentNanos);
+        addPresence(received.nodeId, received.rejoinToken, received.sentNanos, nowNanos);
     }
 
     /** Records an answer in the leader's epoch to a request from {@code sentNanos}. */
-    void addPresence(int nodeId, long sentNanos) {
+    void addPresence(int nodeId, long rejoinToken, long sentNanos, long nowNanos) {
+        if (answerTokens[nodeId - 1] != rejoinToken) {
+            answerTokens[nodeId - 1] = rejoinToken;
+            stableSinceNanos = nowNanos;
+        }
         presenceNanos[nodeId - 1] = Math.max(presenceNanos[nodeId - 1], sentNanos);
         answerNanos[nodeId - 1] = Math.max(answerNanos[nodeId - 1], sentNanos);
         advanceContact(sentNanos);
@@ -101,7 +108,7 @@ final class Acknowledgements {
     }
 
     void discard(int nodeId) {
-        presenceNanos[nodeId - 1] = Math.min(presenceNanos[nodeId - 1], unverifiedSinceNanos);
+        presenceNanos[nodeId - 1] = Math.min(presenceNanos[nodeId - 1], stableSinceNanos);
         latest[nodeId - 1] = new Acknowledgement(nodeId, 0, DiskStatus.STALE, 0, latest[nodeId - 1].sentNanos);
     }
 
@@ -154,14 +161,22 @@ final class Acknowledgements {
     private boolean hasQuorumAt(long index) {
         Quorum quorum = new Quorum(context.getMembership());
         for (Acknowledgement acknowledgement : latest) {
-            if (acknowledgement.index >= index
-                    && (acknowledgement.status != DiskStatus.UNVERIFIED || hasRejoinThrough(acknowledgement, index))) {
+            if (acknowledgement.index >= index && countsAsHolder(acknowledgement, index)) {
                 quorum.add(acknowledgement.nodeId, acknowledgement.status);
-            } else if (presenceNanos[acknowledgement.nodeId - 1] - unverifiedSinceNanos > 0) {
+            } else if (presenceNanos[acknowledgement.nodeId - 1] - stableSinceNanos > 0) {
                 quorum.add(acknowledgement.nodeId, DiskStatus.STALE);
             }
         }
         return isSufficient(quorum);
+    }
+
+    private boolean countsAsHolder(Acknowledgement acknowledgement, long index) {
+        return switch (acknowledgement.status) {
+            case CURRENT -> true;
+            case UNVERIFIED ->
+                acknowledgement.sentNanos - stableSinceNanos > 0 && hasRejoinThrough(acknowledgement, index);
+            case STALE -> false;
+        };
     }
 
     /** A recovery quorum elects a successor without an excluded leader, which must therefore count no disk that may be old. */
@@ -171,7 +186,7 @@ final class Acknowledgements {
                 : quorum.isReached();
     }
 
-    /** Without this bound, two old disks, one after the other, could complete one quorum. */
+    /** The entry proves that the node has taken a generation, which supersedes the copies of its disk that lack this promise. */
     private boolean hasRejoinThrough(Acknowledgement acknowledgement, long index) {
         long rejoinIndex = log.findControlEntry(EntryType.REJOIN, acknowledgement.rejoinToken, 0);
         return rejoinIndex != 0 && rejoinIndex <= index;

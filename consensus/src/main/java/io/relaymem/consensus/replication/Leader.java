@@ -123,15 +123,12 @@ public final class Leader {
         // A quorum that needs this follower must not wait for a rewrite. The follower then compacts after its download.
         stream.setRequiredErasedIndex(hasCurrentQuorum ? envelope.erasedIndex() : 0);
         stream.onReply(reply, mayOfferSnapshot);
+        long rejoinToken = envelope.diskGenerations().getRejoinToken(envelope.sender(), envelope.incarnation());
         if (reply.result() == Message.AppendResult.MATCHED) {
             countAcknowledgement(new Acknowledgements.Acknowledgement(
-                    envelope.sender(),
-                    envelope.diskGenerations().getRejoinToken(envelope.sender(), envelope.incarnation()),
-                    reply.status(),
-                    reply.index(),
-                    reply.sentNanos()));
+                    envelope.sender(), rejoinToken, reply.status(), reply.index(), reply.sentNanos()));
         } else if (reply.result() != Message.AppendResult.OLD_EPOCH) {
-            acknowledgements.addPresence(envelope.sender(), reply.sentNanos());
+            acknowledgements.addPresence(envelope.sender(), rejoinToken, reply.sentNanos(), context.getNowNanos());
             // A successor would wait for the same download, and might need a later snapshot.
             if (envelope.hasHint(Envelope.DOWNLOADING)
                     && peers.findNodesWithHint(Envelope.BYPASSES_DOWNLOADS, context.getNowNanos()) == 0) {

@@ -7,6 +7,7 @@ import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.recovery.DivergedException;
 import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.store.DamagedStateException;
 import io.relaymem.server.core.ApplyThreads;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.core.NodeCoreConfig;
@@ -201,6 +202,9 @@ final class NodeProcess implements StateMachineHook {
             delayNanos = getCore().getReplica().poll();
         } catch (DamagedEntryException error) {
             node.onDamagedEntry(error);
+            return;
+        } catch (DamagedStateException error) {
+            node.onDamagedState(error);
             return;
         } catch (SupersededException error) {
             node.onSuperseded(error);

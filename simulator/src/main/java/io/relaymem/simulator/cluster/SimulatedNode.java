@@ -388,9 +388,13 @@ public final class SimulatedNode {
         } catch (StorageException error) {
             onStorageFailure(error);
         } catch (DamagedStateException error) {
-            // The engine reads its fingerprints from the disk.
-            onStorageFailure(new StorageException(error.toString(), error));
+            onDamagedState(error);
         }
+    }
+
+    /** The engine reads its fingerprints from the disk. */
+    void onDamagedState(DamagedStateException error) {
+        onStorageFailure(new StorageException(error.toString(), error));
     }
 
     void onSuperseded(SupersededException error) {

@@ -88,6 +88,20 @@ class OldDiskTest extends Scenario {
     }
 
     @Test
+    void unverifiedNodesCommitNothingBeforeTheirRejoinEntries() {
+        script.enterRaftPhase(A);
+        script.getCluster().getNodes().forEach(node -> node.restartProcess(CrashKind.REBOOT));
+        holdMessages(MessageFilter.ofType(Message.ControlRequest.class));
+        int entryCount = script.getCluster().getHistory().size();
+        script.runFor(6 * SECOND);
+
+        script.electLeader(A, RAFT);
+        script.runFor(SECOND);
+
+        assertThat(script.getCluster().getHistory()).hasSize(entryCount);
+    }
+
+    @Test
     void unverifiedNodeDoesNotCountInAReadBarrier() {
         Map<Integer, DiskImage> oldDisks = deposeDWithoutItsKnowledge();
         rebootWithOldDisk(A, oldDisks.get(A));
