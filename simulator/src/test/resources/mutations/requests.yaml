@@ -171,7 +171,7 @@
   test: request.RecallGateTest#appliedIndexWakesTheLoop
   edits:
     - in: server.request.GatedRecalls
-      from: "return maxAppliedIndex >= awaitedIndex;"
+      from: "return index >= awaitedIndex;"
       to: "return false;"
 
 - name: released_recall_is_queued_last

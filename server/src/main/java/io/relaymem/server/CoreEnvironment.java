@@ -32,6 +32,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -68,7 +69,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
         logBuffers = new BufferPreallocator(LogLimits.DEFAULT.chunkBytes(), allocationThread);
     }
 
-    NodeCore openCore(NodeConfig config, IoLoop replicaLoop, Transport transport, Runnable applyStepListener) {
+    NodeCore openCore(NodeConfig config, IoLoop replicaLoop, Transport transport, LongConsumer progressListener) {
         StorageExecutors executors = new StorageExecutors(replicaLoop, walThread, housekeepingThread, snapshotThread);
         // The incarnation comes from this generator, so its seed must not depend on the clock.
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -82,7 +83,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                         new LocalDisk(),
                         logBuffers,
                         executors,
-                        ApplyThreads.of(applyThreads, applyStepListener),
+                        ApplyThreads.of(applyThreads, progressListener),
                         this,
                         this,
                         new StateMachineHook() {}));

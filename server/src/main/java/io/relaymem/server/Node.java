@@ -254,7 +254,7 @@ public final class Node implements AutoCloseable {
 
     /** Reads the snapshot and the WAL on the calling thread, and then starts the replica. */
     public void loadData() {
-        host.loadData(() -> processors.forEach(RequestProcessor::onApplyStep));
+        host.loadData(this::reportAppliedIndex);
     }
 
     /** Transfers leadership, stops accepting clients and answers the admitted requests. It requires loaded data. */
@@ -296,14 +296,19 @@ public final class Node implements AutoCloseable {
         if (engine.getSubmittedIndex() != reportedSubmittedIndex || engine.getPendingBytes() != reportedPendingBytes) {
             reportedSubmittedIndex = engine.getSubmittedIndex();
             reportedPendingBytes = engine.getPendingBytes();
-            for (RequestProcessor processor : processors) {
-                processor.onApplied(reportedSubmittedIndex);
-            }
+            reportAppliedIndex(reportedSubmittedIndex);
             FailoverWarmupTrigger trigger = failoverWarmup;
             if (trigger != null) {
                 trigger.recordAppliedIndex(
                         reportedSubmittedIndex, processors.getFirst().getNowNanos());
             }
+        }
+    }
+
+    /** Any thread may call this. */
+    private void reportAppliedIndex(long index) {
+        for (RequestProcessor processor : processors) {
+            processor.onApplied(index);
         }
     }
 

@@ -58,6 +58,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -160,9 +161,9 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
         transport.start();
     }
 
-    /** Loads the node's data on the calling thread, and then passes the replica to its loop. See {@link ApplyThreads#stepListener}. */
-    void loadData(Runnable applyStepListener) {
-        NodeCore opened = environment.openCore(config, loop, replicaTransport, applyStepListener);
+    /** Loads the node's data on the calling thread, and then passes the replica to its loop. See {@link ApplyThreads#progressListener}. */
+    void loadData(LongConsumer progressListener) {
+        NodeCore opened = environment.openCore(config, loop, replicaTransport, progressListener);
         loop.execute(() -> {
             opened.getReplica().setAcceptsClients(acceptsClients);
             // Publishes the replica's first view before any other thread can ask for it.

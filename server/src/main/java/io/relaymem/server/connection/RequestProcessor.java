@@ -158,11 +158,6 @@ public final class RequestProcessor {
         scheduler.onApplied(index);
     }
 
-    /** See {@link RequestScheduler#onApplyStep}. */
-    public void onApplyStep() {
-        scheduler.onApplyStep();
-    }
-
     /**
      * Executes recalls for about {@code timeSliceNanos} and sends the replies. Returns the nanoseconds for which the loop
      * may then block, at most {@code maxWaitNanos}.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Runs the engine's apply steps on the {@link ApplyThreads}, and frees garbage there while no entry can be applied. */
@@ -14,19 +15,20 @@ final class ApplyWorkers {
     /** Under load, something expires in every millisecond, and a wake-up costs more than freeing it. The writes free most. */
     private static final long GARBAGE_INTERVAL_NANOS = 20_000_000;
 
-    /** A batch is one step whatever its size, so a larger command could block a client loop for milliseconds. */
+    /** A batch is one step whatever its size, so a larger command could block an event loop for milliseconds. */
     static final int MAX_CALLER_COMMAND_BYTES = 8 << 10;
 
     private final MemoryEngine engine;
     private final Clock clock;
     private final int stepBytes;
     private final int stepsPerTask;
-    private final Runnable stepListener;
+    private final LongConsumer progressListener;
     private final Executor replicaExecutor;
     private final List<Worker> workers;
     private final AtomicBoolean isPollRequested = new AtomicBoolean();
     private long nextGarbageNanos;
     private volatile long lastLargeWriteIndex;
+    private volatile long submittedIndex;
 
     ApplyWorkers(MemoryEngine engine, Clock clock, ApplyThreads threads, Executor replicaExecutor) {
         this.engine = engine;
@@ -34,7 +36,7 @@ final class ApplyWorkers {
         this.nextGarbageNanos = clock.getMonotonicNanos();
         this.stepBytes = threads.stepBytes();
         this.stepsPerTask = threads.stepsPerTask();
-        this.stepListener = threads.stepListener();
+        this.progressListener = threads.progressListener();
         this.replicaExecutor = replicaExecutor;
         this.workers = IntStream.range(0, threads.executors().size())
                 .mapToObj(index -> new Worker(threads.executors().get(index), new SplittableRandom(index)))
@@ -63,22 +65,36 @@ final class ApplyWorkers {
 
     /** Runs one step on the calling thread, which may be any, unless a large write is pending. Returns whether it did. */
     boolean runStepOnCaller(int firstPartition) {
-        if (engine.getAppliedIndex() < lastLargeWriteIndex || !runStep(firstPartition)) {
+        if (hasLargeWrite() || !runStep(firstPartition)) {
             return false;
         }
-        // A worker that found the remaining partitions taken has stopped, and the caller need not return.
-        if (engine.countRunnablePartitions() == 0) {
+        // A thread that found the remaining partitions taken has stopped, and the caller need not return.
+        if (engine.countRunnablePartitions() == 0 || areAllIdle()) {
             requestPoll();
-        } else if (areAllIdle()) {
-            startIdleWorker();
         }
         return true;
+    }
+
+    boolean hasLargeWrite() {
+        return engine.getAppliedIndex() < lastLargeWriteIndex;
+    }
+
+    /** Runs on the replica's thread, after it has submitted entries. */
+    void publishSubmittedIndex() {
+        if (submittedIndex != engine.getSubmittedIndex()) {
+            submittedIndex = engine.getSubmittedIndex();
+            reportProgress();
+        }
+    }
+
+    void reportProgress() {
+        progressListener.accept(submittedIndex);
     }
 
     private boolean runStep(int firstPartition) {
         boolean hasApplied = engine.runApplyStep(firstPartition, stepBytes);
         if (hasApplied) {
-            stepListener.run();
+            reportProgress();
         }
         return hasApplied;
     }

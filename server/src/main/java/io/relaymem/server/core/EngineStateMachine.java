@@ -22,6 +22,9 @@ public final class EngineStateMachine implements StateMachine {
     /** The time for which one poll applies entries on the replica's thread. */
     private static final long TIME_SLICE_NANOS = 1_000_000;
 
+    /** The same on a node with apply threads, whose recalls wait for this thread's barrier rounds and commits. */
+    private static final long SHORT_TIME_SLICE_NANOS = 250_000;
+
     private final MemoryEngine engine;
     private final Clock clock;
     private final @Nullable ApplyWorkers workers;
@@ -79,12 +82,20 @@ public final class EngineStateMachine implements StateMachine {
     @Override
     public boolean pollEntries() {
         engine.pollEntries();
-        long pendingBytes = engine.getPendingBytes();
         if (workers == null) {
-            return pendingBytes > 0 && applyForTimeSlice();
+            if (engine.getPendingBytes() > 0) {
+                var _ = applyForTimeSlice(TIME_SLICE_NANOS);
+            }
+            return engine.getPendingBytes() > 0;
         }
-        if (pendingBytes > 0 && pendingBytes <= maxInlineBytes && workers.areAllIdle()) {
-            var _ = applyForTimeSlice();
+        workers.publishSubmittedIndex();
+        long pendingBytes = engine.getPendingBytes();
+        int maxBytes = workers.hasLargeWrite() ? Math.min(maxInlineBytes, MemoryEngine.STEP_BYTES) : maxInlineBytes;
+        if (pendingBytes > 0
+                && pendingBytes <= maxBytes
+                && workers.areAllIdle()
+                && applyForTimeSlice(SHORT_TIME_SLICE_NANOS)) {
+            return true;
         }
         workers.startWork();
         return false;
@@ -226,18 +237,24 @@ public final class EngineStateMachine implements StateMachine {
         return workers != null && workers.runStepOnCaller(EngineState.getPartition(slot));
     }
 
-    /** Returns whether entries remain. The slice ends early if only long ones do, so that recalls run between their steps. */
-    private boolean applyForTimeSlice() {
+    /**
+     * Returns whether the time ran out while entries remain. The slice ends early if only long ones do, so that recalls run between
+     * their steps, or if other threads have the remaining partitions.
+     */
+    private boolean applyForTimeSlice(long sliceNanos) {
         long startNanos = clock.getMonotonicNanos();
-        long previousBytes;
         do {
-            previousBytes = engine.getPendingBytes();
+            long previousBytes = engine.getPendingBytes();
             firstPartition = (firstPartition + 1) % EngineState.PARTITION_COUNT;
             var _ = engine.runApplyStep(firstPartition, MemoryEngine.STEP_BYTES);
+            if (workers != null) {
+                workers.reportProgress();
+            }
             engine.pollEntries();
-        } while (engine.getPendingBytes() > 0
-                && engine.getPendingBytes() < previousBytes
-                && clock.getMonotonicNanos() - startNanos < TIME_SLICE_NANOS);
-        return engine.getPendingBytes() > 0;
+            if (engine.getPendingBytes() == 0 || engine.getPendingBytes() >= previousBytes) {
+                return false;
+            }
+        } while (clock.getMonotonicNanos() - startNanos < sliceNanos);
+        return true;
     }
 }

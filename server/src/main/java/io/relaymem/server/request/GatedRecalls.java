@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's recalls that wait for their {@link RecallGate}. */
@@ -17,7 +18,7 @@ final class GatedRecalls {
 
     // Each side writes its own field before it reads the other, so no wake-up is lost.
     private volatile long awaitedIndex = NO_INDEX;
-    private volatile long maxAppliedIndex;
+    private final AtomicLong maxAppliedIndex = new AtomicLong();
 
     /** Whether a partition may have advanced since the gates were last polled. */
     private volatile boolean hasProgress;
@@ -76,19 +77,16 @@ final class GatedRecalls {
         if (awaitedIndex != minIndex) {
             awaitedIndex = minIndex;
         }
-        return minIndex != NO_INDEX && hasProgress && maxAppliedIndex >= minIndex ? 0 : Math.max(0, waitNanos);
+        return minIndex != NO_INDEX && hasProgress && maxAppliedIndex.get() >= minIndex ? 0 : Math.max(0, waitNanos);
     }
 
-    /** Returns whether the loop must wake up. Any one thread may call it. */
+    /** Returns whether the loop must wake up. Any thread may call it. */
     boolean recordAppliedIndex(long index) {
-        maxAppliedIndex = index;
-        return recordProgress();
-    }
-
-    /** The same, without a new index. */
-    boolean recordProgress() {
+        if (index > maxAppliedIndex.get()) {
+            maxAppliedIndex.accumulateAndGet(index, Math::max);
+        }
         hasProgress = true;
-        return maxAppliedIndex >= awaitedIndex;
+        return index >= awaitedIndex;
     }
 
     @Nullable

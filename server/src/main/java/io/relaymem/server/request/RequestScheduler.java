@@ -133,13 +133,6 @@ public final class RequestScheduler {
         }
     }
 
-    /** Reports that partitions have advanced, within the index of the last {@link #onApplied}. Any thread may call it. */
-    public void onApplyStep() {
-        if (gatedRecalls.recordProgress()) {
-            ports.loop().execute(() -> {});
-        }
-    }
-
     /**
      * Applies entries for which a {@link RecallGate} waits, instead of blocking until another thread has. Returns whether it
      * found any. See journal/probes-at-high-rates.md.

@@ -29,7 +29,7 @@ class ApplyWorkersTest {
     private final ApplyWorkers workers = new ApplyWorkers(
             engine,
             clock,
-            new ApplyThreads(List.<Executor>of(workerTasks::add), 1, 100, 0, () -> reportedStepCount++),
+            new ApplyThreads(List.<Executor>of(workerTasks::add), 1, 100, 0, _ -> reportedStepCount++),
             replicaTasks::add);
 
     @AfterEach
@@ -50,12 +50,14 @@ class ApplyWorkersTest {
     }
 
     @Test
-    void workerAppliesWhatTheCallerLeaves() {
+    void replicaIsPolledForWhatTheCallerLeaves() {
         submitWrite(1, 10);
         submitWrite(2, 10);
         submitWrite(3, 10);
 
         assertThat(workers.runStepOnCaller(0)).isTrue();
+        assertThat(replicaTasks).hasSize(1);
+        workers.startWork();
         workerTasks.remove().run();
 
         assertThat(reportedStepCount).isEqualTo(3);

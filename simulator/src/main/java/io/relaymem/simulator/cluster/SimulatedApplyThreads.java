@@ -25,7 +25,7 @@ final class SimulatedApplyThreads {
     }
 
     ApplyThreads toPort() {
-        return new ApplyThreads(threads, stepBytes, /* stepsPerTask= */ 1, maxInlineBytes, () -> {});
+        return new ApplyThreads(threads, stepBytes, /* stepsPerTask= */ 1, maxInlineBytes, _ -> {});
     }
 
     void resumeThreads() {
