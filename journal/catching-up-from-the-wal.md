@@ -59,7 +59,7 @@ Only the source knew the position of the download. The other nodes kept the log 
 | Every node keeps all that it has for a reachable peer that it cannot supply | Chosen, within the snapshot's size. By itself it fails whenever the source's snapshot is older than this node's, which is half of the time. |
 | Also keep the log since the previous snapshot | Chosen for snapshots above 1 GiB, where it costs at most 512 MiB. |
 
-`CatchUpTest.newLeaderContinuesADownloadOfAnEarlierSnapshot` fails without either rule.
+`CatchUpTest.newLeaderContinuesADownloadOfAnEarlierSnapshot` fails without either rule. With real nodes of 6 GB under 30,000 writes/s, the source happened to resign 3 s into a download of 49 s, and the wiped node needed no second one.
 
 `StalledDownloadTest.downloadOutlastsTheLogLimit` had remained an expected failure only because a simulated disk reports no free space by default. With none, no design can keep the log.
 

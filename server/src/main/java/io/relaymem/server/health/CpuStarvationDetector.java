@@ -53,6 +53,7 @@ final class CpuStarvationDetector {
     // These have a bit for each window of the history, the latest one lowest.
     private int contendedWindowMask;
     private int interruptedWindowMask;
+    private int unmeasuredWindowMask = 1;
 
     CpuStarvationDetector(int processorCount) {
         this.processorCount = processorCount;
@@ -69,6 +70,7 @@ final class CpuStarvationDetector {
             contendedRun.addWindow(isContendedWindow(window), window);
             contendedWindowMask = appendWindow(contendedWindowMask, isContendedWindow(window));
             interruptedWindowMask = appendWindow(interruptedWindowMask, window.longPauseCount() > 0);
+            unmeasuredWindowMask = appendWindow(unmeasuredWindowMask, false);
             wasSaturated = isSaturated(window);
         }
     }
@@ -93,8 +95,13 @@ final class CpuStarvationDetector {
                         || Integer.bitCount(interruptedWindowMask) >= INTERRUPTED_WINDOW_COUNT);
     }
 
+    /** Records that the process has slept without measuring its pauses, so that it does not count as undisturbed. */
+    void recordUnmeasuredInterval() {
+        unmeasuredWindowMask |= 1;
+    }
+
     boolean isUndisturbed() {
-        return Integer.bitCount(interruptedWindowMask) <= 1;
+        return unmeasuredWindowMask == 0 && Integer.bitCount(interruptedWindowMask) <= 1;
     }
 
     private static int appendWindow(int mask, boolean isSet) {

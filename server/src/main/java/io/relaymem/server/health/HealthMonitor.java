@@ -118,6 +118,9 @@ public final class HealthMonitor {
         }
         isIdle = Math.min(nowNanos - lastRequestNanos, nowNanos - appliedNanos) > IDLE_DELAY_NANOS;
         cpu.addSample(sample);
+        if (isIdle) {
+            cpu.recordUnmeasuredInterval();
+        }
         packets.addSamples(readPeerStatistics());
         probeClients(clients.pollAction(lastRequestNanos, nowNanos));
 

@@ -69,6 +69,20 @@ class CpuStarvationDetectorTest {
     }
 
     @Test
+    void idleNodeIsUndisturbedOnlyAfterAWholeHistory() {
+        for (int period = 0; period < 2; period++) {
+            for (int count = 0; count < 24; count++) {
+                addInterval(200, 0, 60, 2, 600);
+                assertThat(detector.isUndisturbed()).isFalse();
+            }
+            addInterval(200, 0, 60, 2, 600);
+            addInterval(200, 0, 60, 2, 600);
+            assertThat(detector.isUndisturbed()).isTrue();
+            detector.recordUnmeasuredInterval();
+        }
+    }
+
+    @Test
     void threeLongWindowsAreStarvation() {
         addInterval(200, 0, 60, 2, 600);
         for (int count = 0; count < 3; count++) {
