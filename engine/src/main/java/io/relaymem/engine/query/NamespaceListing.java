@@ -19,7 +19,7 @@ public final class NamespaceListing implements AutoCloseable {
     public NamespaceListing(EngineState state, RecallRequest.ListNamespaces request, Consumer<MemoryStore> openCheck) {
         page = new NamespacePage(request);
         scans = state.getStores().stream()
-                .map(memories -> new NamespaceScan(memories, request, page, () -> openCheck.accept(memories)))
+                .map(memories -> new NamespaceScan(memories, request, page, openCheck))
                 .toList();
         index = state.getAppliedIndex();
         scans.forEach(scan -> scan.selectIndex(index));

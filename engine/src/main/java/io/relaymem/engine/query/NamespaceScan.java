@@ -8,6 +8,7 @@ import io.relaymem.engine.store.NamespaceChanges.Change;
 import io.relaymem.engine.store.NamespaceChanges.NameChange;
 import io.relaymem.engine.store.NamespaceChanges.TimesChange;
 import io.relaymem.engine.store.NamespaceTable;
+import io.relaymem.engine.store.NamespaceTree;
 import io.relaymem.engine.store.Shard;
 import io.relaymem.engine.store.SlotTimes;
 import java.nio.ByteBuffer;
@@ -23,15 +24,15 @@ import java.util.function.Consumer;
  * beyond the page, and releases the lock between steps. For a name that has changed since that index, its first change
  * tells whether it existed.
  */
-final class NamespaceScan {
+final class NamespaceScan implements NamespaceTree.Visitor, Consumer<Change> {
     private static final int MAX_NAMES_PER_STEP = 32;
 
     private final NamespaceTable table;
     private final Expirer expirer;
     private final NamespacePage page;
-    private final Runnable openCheck;
+    private final MemoryStore memories;
+    private final Consumer<MemoryStore> openCheck;
     private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
-    private final Consumer<Change> listener = changes::add;
     private final Set<ByteBuffer> changedNames = new HashSet<>();
     private final byte[] firstName;
     private byte[] nextName;
@@ -41,7 +42,12 @@ final class NamespaceScan {
     private int stepNameCount;
 
     /** Adds the names to {@code page}. {@code openCheck} throws if the store must not be read. */
-    NamespaceScan(MemoryStore memories, RecallRequest.ListNamespaces request, NamespacePage page, Runnable openCheck) {
+    NamespaceScan(
+            MemoryStore memories,
+            RecallRequest.ListNamespaces request,
+            NamespacePage page,
+            Consumer<MemoryStore> openCheck) {
+        this.memories = memories;
         this.table = memories.getNamespaces();
         this.expirer = memories.getExpirer();
         this.slotTimes = expirer.getSlotTimes();
@@ -49,7 +55,7 @@ final class NamespaceScan {
         this.openCheck = openCheck;
         firstName = computeFirstName(request);
         nextName = firstName;
-        table.getChanges().addListener(listener);
+        table.getChanges().addListener(this);
     }
 
     /** Selects the state to list. {@code commonIndex} is the state's applied index, read after this scan was created. */
@@ -63,27 +69,31 @@ final class NamespaceScan {
         }
     }
 
-    /** Reads some names of one shard, and returns whether the scan is complete. */
+    /** Reads some names of each shard until one has more, and returns whether the scan is complete. */
     boolean runStep() {
+        while (shardIndex < NamespaceTable.SHARD_COUNT && tryCompleteShard()) {
+            nextName = firstName;
+            shardIndex++;
+        }
+        return shardIndex == NamespaceTable.SHARD_COUNT;
+    }
+
+    private boolean tryCompleteShard() {
         Shard shard = table.getShard(shardIndex);
         shard.lockRead();
         try {
-            openCheck.run(); // A restore may have freed the table since the last step.
+            openCheck.accept(memories); // A restore may have freed the table since the last step.
             undoChanges();
             stepNameCount = 0;
-            table.getTree(shardIndex).visitNames(nextName, slotTimes.getCommonTimeMs(), this::visitName);
+            table.getTree(shardIndex).visitNames(nextName, slotTimes.getCommonTimeMs(), this);
         } finally {
             shard.unlockRead();
         }
-        if (stepNameCount == MAX_NAMES_PER_STEP) {
-            return false;
-        }
-        nextName = firstName;
-        return ++shardIndex == NamespaceTable.SHARD_COUNT;
+        return stepNameCount < MAX_NAMES_PER_STEP;
     }
 
     void close() {
-        table.getChanges().removeListener(listener);
+        table.getChanges().removeListener(this);
     }
 
     private void undoChanges() {
@@ -98,8 +108,13 @@ final class NamespaceScan {
         }
     }
 
-    /** Returns whether the step continues. */
-    private boolean visitName(long namespace, byte[] name) {
+    @Override
+    public void accept(Change change) {
+        changes.add(change);
+    }
+
+    @Override
+    public boolean visitNamespace(long namespace, byte[] name) {
         if (!page.acceptsName(name)) {
             return false;
         }
