@@ -3,6 +3,9 @@ package io.relaymem.engine.query;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import io.relaymem.engine.offheap.NativeMemory;
 import io.relaymem.engine.store.MemoryRecord;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 
 /**
@@ -15,6 +18,8 @@ final class JsonCursor {
     private static final String ESCAPED_CHARACTERS = "\"\\/\b\f\n\r\t";
     private static final int UNICODE_ESCAPE_LENGTH = 6;
     private static final int MAX_RETAINED_BYTES = 512;
+    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private byte[] json;
     private int position;
@@ -58,6 +63,9 @@ final class JsonCursor {
     void skipValue() {
         int index = position;
         for (int depth = 0; ; index++) {
+            if (depth > 0) {
+                index = skipToQuoteOrBracket(index);
+            }
             byte next = json[index];
             if (next == '"') {
                 index = findClosingQuote(index);
@@ -133,13 +141,44 @@ final class JsonCursor {
     }
 
     private int findClosingQuote(int quoteIndex) {
-        int index = quoteIndex + 1;
-        for (byte next; (next = json[index]) != '"'; index++) {
-            if (next == '\\') {
-                index++;
+        int index = skipToQuoteOrBackslash(quoteIndex + 1);
+        while (json[index] != '"') {
+            index = skipToQuoteOrBackslash(index + (json[index] == '\\' ? 2 : 1));
+        }
+        return index;
+    }
+
+    /** Skips other bytes, eight at a time. Like the next method, it stops early near the end of the buffer. */
+    private int skipToQuoteOrBackslash(int start) {
+        int index = start;
+        for (; index <= json.length - Long.BYTES; index += Long.BYTES) {
+            long word = (long) WORDS.get(json, index);
+            long matches = matchBytes(word, '"') | matchBytes(word, '\\');
+            if (matches != 0) {
+                return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
             }
         }
         return index;
+    }
+
+    private int skipToQuoteOrBracket(int start) {
+        int index = start;
+        for (; index <= json.length - Long.BYTES; index += Long.BYTES) {
+            long word = (long) WORDS.get(json, index);
+            // This bit turns square brackets into braces.
+            long folded = word | (('{' - '[') * LOW_BITS);
+            long matches = matchBytes(word, '"') | matchBytes(folded, '{') | matchBytes(folded, '}');
+            if (matches != 0) {
+                return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+            }
+        }
+        return index;
+    }
+
+    /** Returns a mask whose lowest bit lies in the first byte of {@code word} that equals {@code expected}, or 0. */
+    private static long matchBytes(long word, char expected) {
+        long difference = word ^ (expected * LOW_BITS);
+        return (difference - LOW_BITS) & ~difference & (LOW_BITS << (Byte.SIZE - 1));
     }
 
     private int getEscapeLength(int backslashIndex) {

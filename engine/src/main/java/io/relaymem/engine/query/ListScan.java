@@ -164,7 +164,7 @@ public final class ListScan extends Scan {
                 resumeRecord = VersionIndex.getRecord(namespace, position);
                 return false;
             }
-            int batchSize = hasSlowFilter() ? readsPerStep : Math.min(readsPerStep, limit + 1 - results.size());
+            int batchSize = Math.min(readsPerStep, selectBatchSize());
             position = collectCandidates(namespace, position, batchSize);
             readCount += candidates.size();
             if (!hasSlowFilter()) {
@@ -173,6 +173,14 @@ public final class ListScan extends Scan {
         }
         isIndexExhausted = position == VersionIndex.NO_POSITION;
         return true;
+    }
+
+    /** Each batch of a slow filter needs another step, so only the first is small: it suffices if half of the records match. */
+    private int selectBatchSize() {
+        if (!hasSlowFilter()) {
+            return limit + 1 - results.size();
+        }
+        return resumeRecord == NULL ? 2 * (limit + 1) : readsPerStep;
     }
 
     @Override

@@ -7,7 +7,6 @@ import io.relaymem.api.filter.Condition;
 import io.relaymem.api.filter.Operand;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 
 /** Tests one metadata condition on the current record of its {@link MetadataValues}. */
 final class MetadataPredicate implements LongPredicate {
@@ -26,14 +25,15 @@ final class MetadataPredicate implements LongPredicate {
         path = values.addPath(condition.parsePath());
         cursor = values.getCursor();
         comparison = condition.comparison();
-        strings = selectOperands(condition, Operand.Type.STRING)
-                .sorted(Arrays::compareUnsigned)
-                .toArray(byte[][]::new);
-        numbers = selectOperands(condition, Operand.Type.NUMBER)
-                .map(text -> JsonNumber.parse(text, 0, text.length))
-                .sorted(JsonNumber::compareValue)
-                .toArray(JsonNumber[]::new);
-        literals = selectOperands(condition, Operand.Type.LITERAL).toArray(byte[][]::new);
+        strings = selectOperands(condition, Operand.Type.STRING);
+        Arrays.sort(strings, Arrays::compareUnsigned);
+        byte[][] numberTexts = selectOperands(condition, Operand.Type.NUMBER);
+        numbers = new JsonNumber[numberTexts.length];
+        for (int i = 0; i < numbers.length; i++) {
+            numbers[i] = JsonNumber.parse(numberTexts[i], 0, numberTexts[i].length);
+        }
+        Arrays.sort(numbers, JsonNumber::compareValue);
+        literals = selectOperands(condition, Operand.Type.LITERAL);
     }
 
     @Override
@@ -48,10 +48,16 @@ final class MetadataPredicate implements LongPredicate {
         };
     }
 
-    private static Stream<byte[]> selectOperands(Condition condition, Operand.Type type) {
-        return condition.operands().stream()
-                .filter(operand -> operand.type() == type)
-                .map(operand -> operand.text().getBytes(UTF_8));
+    /** Each recall compiles its filter, and with streams that took longer than a short list. */
+    private static byte[][] selectOperands(Condition condition, Operand.Type type) {
+        byte[][] texts = new byte[condition.operands().size()][];
+        int count = 0;
+        for (Operand operand : condition.operands()) {
+            if (operand.type() == type) {
+                texts[count++] = operand.text().getBytes(UTF_8);
+            }
+        }
+        return count == texts.length ? texts : Arrays.copyOf(texts, count);
     }
 
     private boolean isInRange() {

@@ -102,7 +102,8 @@ final class MetadataValues {
 
         private Path(String key) {
             this.key = key.getBytes(UTF_8);
-            this.arrayIndex = ARRAY_INDEX.matcher(key).matches() ? Integer.parseInt(key) : -1;
+            boolean startsWithDigit = !key.isEmpty() && Character.isDigit(key.charAt(0));
+            this.arrayIndex = startsWithDigit && ARRAY_INDEX.matcher(key).matches() ? Integer.parseInt(key) : -1;
         }
 
         private Path getOrAddChild(String childKey) {

@@ -30,6 +30,8 @@ final class RecordFilter {
     private static final double NANOS_PER_COMPARISON = 5;
     private static final double NANOS_PER_LOGICAL_BYTE = 0.5;
 
+    private static final Comparator<Condition> BY_SUBJECT = Comparator.comparing(Condition::subject);
+
     private final MetadataValues metadata = new MetadataValues();
     private final LongPredicate predicate;
     private final int comparisonCount;
@@ -121,10 +123,14 @@ final class RecordFilter {
         if (!filter.excludedTags().isEmpty()) {
             tests.add(record -> !Tags.containsAny(record, filter.excludedTags()));
         }
-        filter.conditions().stream()
-                .sorted(Comparator.comparing(Condition::subject))
-                .forEach(condition -> tests.add(compileCondition(condition)));
-        filter.allOf().forEach(nested -> tests.add(compileFilter(nested)));
+        List<Condition> conditions = new ArrayList<>(filter.conditions());
+        conditions.sort(BY_SUBJECT);
+        for (Condition condition : conditions) {
+            tests.add(compileCondition(condition));
+        }
+        for (Filter nested : filter.allOf()) {
+            tests.add(compileFilter(nested));
+        }
         if (!filter.anyOf().isEmpty()) {
             tests.add(combineTests(
                     filter.anyOf().stream().map(this::compileFilter).toList(), true));
@@ -137,17 +143,18 @@ final class RecordFilter {
 
     /** Returns the disjunction of {@code tests} if {@code decisiveResult} is true, and otherwise their conjunction. */
     private static LongPredicate combineTests(List<LongPredicate> tests, boolean decisiveResult) {
+        if (tests.size() == 1) {
+            return tests.getFirst();
+        }
         LongPredicate[] array = tests.toArray(LongPredicate[]::new);
-        return array.length == 1
-                ? array[0]
-                : record -> {
-                    for (LongPredicate test : array) {
-                        if (test.test(record) == decisiveResult) {
-                            return decisiveResult;
-                        }
-                    }
-                    return !decisiveResult;
-                };
+        return record -> {
+            for (LongPredicate test : array) {
+                if (test.test(record) == decisiveResult) {
+                    return decisiveResult;
+                }
+            }
+            return !decisiveResult;
+        };
     }
 
     private static void addRangeTest(TimeRange range, LongUnaryOperator timeGetter, List<LongPredicate> tests) {
