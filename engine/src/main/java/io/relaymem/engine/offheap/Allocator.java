@@ -10,6 +10,7 @@ import static io.relaymem.engine.offheap.NativeMemory.putLong;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * A single-threaded segregated-fit allocator with boundary tags. Adjacent free blocks coalesce at once, so memory
@@ -47,10 +48,7 @@ public final class Allocator implements AutoCloseable {
     private final ChunkSource chunkSource;
     private final int chunkOverheadBytes;
     private final LongArrayList chunks = new LongArrayList();
-
-    /** One bit for each size class. A {@link java.util.BitSet} is a second object, and rescans its words when one is cleared. */
-    private final long[] nonEmptyClasses = new long[getSizeClass(Integer.MAX_VALUE) / Long.SIZE + 1];
-
+    private final BitSet nonEmptyClasses = new BitSet();
     private long[] freeLists = new long[0];
     private long reservedBytes;
     private long allocatedBytes;
@@ -158,7 +156,7 @@ public final class Allocator implements AutoCloseable {
         long missingBytes = Math.min(byteCount, freeBytes / 4);
         int largeBlockBytes = Math.clamp(byteCount, MIN_LARGE_BLOCK_BYTES, MAX_LARGE_BLOCK_BYTES);
         int sizeClass = getSizeClass((int) Math.min(largeBlockBytes, reservedBytes / 64)) + 1;
-        for (; (sizeClass = findNonEmptyClassFrom(sizeClass)) >= 0; sizeClass++) {
+        for (; (sizeClass = nonEmptyClasses.nextSetBit(sizeClass)) >= 0; sizeClass++) {
             for (long block = freeLists[sizeClass]; block != NULL; block = getLong(block + NEXT_LINK)) {
                 missingBytes -= getBlockSize(block);
                 if (missingBytes < 0) {
@@ -211,7 +209,7 @@ public final class Allocator implements AutoCloseable {
         chunkSource.discardChunk();
         chunks.forEach((long chunk) -> chunkSource.freeChunk(chunk, getInt(chunk)));
         chunks.clear();
-        Arrays.fill(nonEmptyClasses, 0);
+        nonEmptyClasses.clear();
         freeLists = new long[0];
         reservedBytes = 0;
         allocatedBytes = 0;
@@ -265,7 +263,7 @@ public final class Allocator implements AutoCloseable {
         putInt(block + size - FOOTER_DISTANCE, size);
         putLong(block + NEXT_LINK, next);
         if (next == NULL) {
-            nonEmptyClasses[sizeClass / Long.SIZE] |= 1L << sizeClass;
+            nonEmptyClasses.set(sizeClass);
         } else {
             putLong(next + PREVIOUS_LINK, block);
         }
@@ -278,7 +276,7 @@ public final class Allocator implements AutoCloseable {
         long next = getLong(block + NEXT_LINK);
         if (freeLists[sizeClass] == block) {
             freeLists[sizeClass] = next;
-            nonEmptyClasses[sizeClass / Long.SIZE] &= ~((next == NULL ? 1L : 0L) << sizeClass);
+            nonEmptyClasses.set(sizeClass, next != NULL);
             return;
         }
         long previous = getLong(block + PREVIOUS_LINK);
@@ -290,18 +288,7 @@ public final class Allocator implements AutoCloseable {
 
     /** Returns the least class with a free block in which {@code size} bytes are sure to fit, or -1. */
     private int findNonEmptyClass(int size) {
-        return findNonEmptyClassFrom(getSizeClass(size - 1) + 1);
-    }
-
-    private int findNonEmptyClassFrom(int firstClass) {
-        long mask = -1L << firstClass;
-        for (int index = firstClass / Long.SIZE; index < nonEmptyClasses.length; index++, mask = -1) {
-            long bits = nonEmptyClasses[index] & mask;
-            if (bits != 0) {
-                return index * Long.SIZE + Long.numberOfTrailingZeros(bits);
-            }
-        }
-        return -1;
+        return nonEmptyClasses.nextSetBit(getSizeClass(size - 1) + 1);
     }
 
     private static int toBlockSize(int byteCount) {

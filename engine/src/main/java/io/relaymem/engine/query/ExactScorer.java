@@ -164,9 +164,6 @@ final class ExactScorer {
                 vectorAddresses[i] = decoder.findFloats(matches.getLong(i), i);
             }
             query.computeScores(vectorAddresses, matches.size(), scores);
-            if (minScore <= -1 && !mayRepeat && topRecords.tryOfferFirstRecords(matches.elements(), scores, matches.size())) {
-                continue;
-            }
             for (int i = 0; i < matches.size(); i++) {
                 offerRecord(matches.getLong(i), scores[i]);
             }

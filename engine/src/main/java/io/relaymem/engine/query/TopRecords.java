@@ -1,7 +1,5 @@
 package io.relaymem.engine.query;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import io.relaymem.engine.store.MemoryRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -11,15 +9,13 @@ final class TopRecords {
     private int[] scores = new int[0];
     private int capacity;
     private int size;
-    private boolean isAscending;
 
     void reset(int maxCount) {
-        if (records.length <= maxCount) {
-            records = new long[maxCount + 1];
-            scores = new int[maxCount + 1];
+        if (records.length < maxCount) {
+            records = new long[maxCount];
+            scores = new int[maxCount];
         }
         capacity = maxCount;
-        isAscending = false;
         size = 0;
     }
 
@@ -42,7 +38,6 @@ final class TopRecords {
     }
 
     void offerRecord(long record, int score) {
-        isAscending = false;
         if (size < capacity) {
             int position = size++;
             while (position > 0 && !isWorse((position - 1) / 2, record, score)) {
@@ -54,39 +49,9 @@ final class TopRecords {
         }
     }
 
-    /**
-     * Fills an empty heap from a batch of {@code count} records, without the mispredicted branches of {@link #offerRecord} and of
-     * sorting. Returns false, and changes nothing, if the heap has a record or two scores are equal.
-     */
-    boolean tryOfferFirstRecords(long[] offeredRecords, int[] offeredScores, int count) {
-        if (size > 0) {
-            return false;
-        }
-        int keptCount = Math.min(count, capacity);
-        int lowerSum = 0;
-        for (int i = 0; i < count; i++) {
-            int lowerCount = 0;
-            for (int other = 0; other < count; other++) {
-                lowerCount += (offeredScores[other] - offeredScores[i]) >>> (Integer.SIZE - 1);
-            }
-            lowerSum += lowerCount;
-            // Ascending order is a valid heap. A dropped record goes to the unused element.
-            int position = lowerCount - (count - keptCount);
-            putEntry(position < 0 ? capacity : position, offeredRecords[i], offeredScores[i]);
-        }
-        isAscending = lowerSum == count * (count - 1) / 2;
-        size = isAscending ? keptCount : 0;
-        return isAscending;
-    }
-
     /** Empties the heap into {@code results}, best first. {@link #getSortedScore} then returns their scores. */
     void sortInto(LongArrayList results) {
         int count = size;
-        if (isAscending) {
-            LongArrays.reverse(records, 0, count);
-            IntArrays.reverse(scores, 0, count);
-            size = 0;
-        }
         while (size > 1) {
             size--;
             long record = records[size];
