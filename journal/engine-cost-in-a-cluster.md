@@ -89,9 +89,40 @@ Prefetching across recalls had [lost before](engine-recall-replies.md), also [in
 - **`heavy-writes` served 100,023 of 100,000 requests/s** with its events, in one run of 30 s on 12 vCPUs. The 63,000 were again not reproduced.
 - **TTLs add about 2.5 µs a request.** With TTLs of up to 12 s in half of the inserts at 200,000/s, applying took 3.6 µs, freeing 0.6, and a recall's clock read 0.3, of 32. That suggests about 90% of `main-job`'s rate; the rates were not compared.
 
+## A second attempt
+
+The guesses were locks, misses of the TLB, and too many dependent loads. A profile of `steady` at 380,000 requests/s, with several loops on each node and 12 vCPUs in all, refuted the first, and a C program the second:
+
+- **Waiting for shard locks is 2.0% of the recalls and 2.6% of applying.** Readers without locks would gain at most 0.2 µs a request.
+- **The host uses huge pages too.** A chain of 4,096 lines on as many pages took 6.3 ns a load, against 4.4 for adjacent lines. So grouping a namespace's records into pages would gain nothing.
+- **The third-level cache is nearly useless on a shared machine**: a chain through 1 MiB took 15 ns a load, and one through 4 MiB took 167. Whatever has left a core's own 1 MiB costs as much as memory. That is why the same instructions take longer in a cluster.
+
+Builds ran in one JVM as above, with 100 namespaces. Each row compares two builds of one run; equal builds differed by up to 1.7%.
+
+| Change | Get, µs | List | Search | Write | The mix, µs a request |
+|---|---|---|---|---|---|
+| As a bound: no checksums in recalls | 1.09 to 1.02 | 4.06 to 3.47 | 10.28 to 9.58 | | 6.18 to 5.82 |
+| As a bound: no encoding of memories | 1.09 to 1.00 | 4.06 to 3.31 | 10.28 to 9.51 | | 6.18 to 5.71 |
+| Multiply the words of a range up to 512 bytes, instead of its CRC (7b5974f3) | 0.99 to 0.98 | 3.73 to 3.39 | 9.11 to 8.94 | 3.35 to 3.28 | 5.59 to 5.41 |
+| A shard's lock in one object; load it and the slot's totals ahead (cf34aebf) | | | | 3.28 to 3.22 | 5.41 to 5.39 |
+| No lambda for each search (ab164de8) | | | 8.52 to 8.36 | | 5.13 to 5.06 |
+| `Scan` as a class, for calls without an interface table (28cf977d) | 0.94 to 0.87 | 3.23 to 3.11 | 8.36 to 8.19 | | 5.06 to 4.94 |
+| Lost: ranking the first scores without branches, and a flat bitmap in the allocator (LOSTHASH, removed by the next commit) | | | 9.01 to 8.86 | 3.22 to 3.21 | 5.39 to 5.35 |
+
+Together that is **7% of the engine, or about 0.6 µs a request in a cluster**, calculated from the rows.
+
+**The lambda is where the search had lost half of its gain.** With trap limits of 0, C2 does not compile the allocation of a capturing lambda, but calls into the JVM. In the cluster's profile that was 0.36% of all CPU time, or 0.3 µs of each search.
+`Unsafe_AllocateInstance` in a profile finds the others; those outside the engine added up to 1.1%.
+
+The checksum of a short range detects any change within one word in its 64 bits, and misses one in 2^32 after the fold. A CRC-32C is certain for a few flipped bits. Both are only ever in RAM.
+
+**TTLs.** With TTLs in half of the writes at 300,000 requests/s, applying and freeing were 17.6% of the nodes' CPU time, against 11.4% without them at 380,000, and the check for overdue memories was 1.1%. That predicts about 92% of the main job's rate. The parts
+of the difference are small, in percent of all CPU time: freeing 1.6, expiry entries 1.5, the trees 1.0, their prefetch 0.9. Evicting request ids, which starts only after ten minutes and so in no short benchmark, is 7% of applying.
+
 ## What stands in the way
 
-On a core of its own, the engine now needs about 5.4 µs a request, which is the figure in the limit. In a cluster the same instructions take 1.5 to 2 times as long, presumably because the vCPUs share cores and caches, and the kernel's network code runs between them.
+On a core of its own, the engine now needs about 5 µs a request, which is the figure in the limit. In a cluster the same instructions take 1.5 to 2 times as long, because the kernel's network code and the replies displace its data from the core's cache, and presumably because the vCPUs share cores.
+A third of a recall is waiting for loads that are already batched. Java has no prefetch instruction, and an ordinary load stops the core after about 450 further instructions, so those cannot overlap with another recall's arithmetic.
 No remaining local change is worth over 0.15 µs. Three larger ones were calculated and not built:
 
 | Option | Gain, µs a request | Why not |

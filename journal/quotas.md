@@ -54,7 +54,6 @@ Scanning a million namespaces took 0.27 to 0.31 s. Counting a new total took 0.7
 
 ## What stands in the way
 
-- A tenant that keeps writing at its total makes half of the writes run alone, which caps the cluster near 180,000 writes/s. Such a write also waits for another user's long forget by filter, and later writes wait with it. Ordering only the
-  prefix's own writes would need dependencies between tasks of different partitions, and an order with expiries.
+- A tenant's writes at its total still run one at a time, and hold up the later writes of their partitions. See [the order of applying](apply-order.md), which replaced running them alone.
 - A new total stops the replica's thread on every node for its count. With many millions of namespaces under one prefix, that can cause an election.
 - Neither request rates nor request ids are limited.
