@@ -50,6 +50,10 @@ The declaration is in the leader's memory, not in the log: the command repeats i
 **A restored target is a lost one too.** It answered `Abort` with "never fenced", which was true only of its backup. If its lost history had fenced and passed the slots on, the source resumed beside their owner.
 The table now records for which slots an import has begun since the last restore. A seal follows an answered `Begin`, so a target without that record has lost its history. It answers `FORGOTTEN`, and the source reclaims instead of resuming.
 
+A model that had not written the code found the same hole independently, and a second one. While a reclaim waited for a silent third cluster, the target was restored, saw only a sealed source at a lower version, and served.
+The reclaim, which does not ask the target, then committed too. A restored cluster now waits while a confirmed one has sealed its slots, and meanwhile answers `Abort` if its backup has the fence. The source's log then orders `Release` and `Reclaim`.
+`RestoredTargetTest` has the reviewer's schedules.
+
 ## Request ids of f513f7e
 
 They have no slot, and one such id, even an evicted one, blocked every move from its cluster for good.

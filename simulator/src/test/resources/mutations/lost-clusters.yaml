@@ -173,3 +173,11 @@
     - in: engine.move.MoveRules
       from: "begunSlots.clear();"
       to: ""
+
+- name: confirmation_beside_a_seal
+  rule: A restored target does not serve while its source can still take the slots back
+  test: scenario.RestoredTargetTest#pendingReclaimAndRestoreOfTheTargetLeaveOneOwner
+  edits:
+    - in: server.move.ClaimComparison
+      from: "} else if (range.claim() == Claim.SEALED) {"
+      to: "} else if (false) {"

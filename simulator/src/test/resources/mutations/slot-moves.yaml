@@ -82,7 +82,7 @@
   rule: A target that has fenced refuses the abort
   test: scenario.SlotMoveTest#sourceStaysSealedUntilItLearnsOfTheFence
   edits:
-    - in: engine.move.MoveRules
+    - in: engine.move.SlotTable
       from: "|| (entry.version() == move.version() && entry.state() == SlotState.OWNED)"
       to: ""
 
@@ -90,7 +90,7 @@
   rule: A target that has passed the slots on refuses the abort
   test: scenario.SlotMoveTest#newLeaderReleasesASlotThatTheTargetHasPassedOn
   edits:
-    - in: engine.move.MoveRules
+    - in: engine.move.SlotTable
       from: "entry.version() > move.version() ||"
       to: ""
 

@@ -377,15 +377,11 @@ public final class MoveRules {
         return MoveStatus.FENCED;
     }
 
-    /** While the source is sealed, nobody else chooses a version. So a higher one shows that this cluster had fenced. */
     private MoveStatus abortImport(Move move) {
         IncomingMove record = getTable().findIncoming(move.id());
         if (record != null) {
             discardImport(record);
-        } else if (entries.matchesAll(
-                move.slots(),
-                entry -> entry.version() > move.version()
-                        || (entry.version() == move.version() && entry.state() == SlotState.OWNED))) {
+        } else if (getTable().hasFenced(move)) {
             return MoveStatus.FENCED;
         } else {
             // A delayed Begin would leave an import that nobody ends.

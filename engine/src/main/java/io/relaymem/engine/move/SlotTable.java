@@ -115,6 +115,15 @@ public record SlotTable(
         return ListCursor.namesIndex(request, index -> index > lastInheritedIndex && condition.test(index));
     }
 
+    /** While the source is sealed, nobody else chooses a version. So a higher one shows that this cluster had fenced. */
+    public boolean hasFenced(Move move) {
+        return move.target().equals(clusterName)
+                && entries.matchesAll(
+                        move.slots(),
+                        entry -> entry.version() > move.version()
+                                || (entry.version() == move.version() && entry.state() == SlotState.OWNED));
+    }
+
     public @Nullable IncomingMove findIncoming(long moveId) {
         return incoming.stream()
                 .filter(record -> record.move().id() == moveId)

@@ -67,6 +67,8 @@ final class ClaimComparison {
             if (owner == null || range.version() > owner.version()) {
                 owners[slot] = new OwnerHint(cluster, range.version());
             }
+        } else if (range.claim() == Claim.SEALED) {
+            problem = "%s has sealed slot %d, and may still take it back".formatted(cluster, slot);
         } else if (range.claim() == Claim.SERVING || (range.holdsData() && range.version() == ownVersions[slot])) {
             problem = "%s also has slot %d, and not from a later move".formatted(cluster, slot);
         }

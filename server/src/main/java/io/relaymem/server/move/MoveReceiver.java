@@ -32,6 +32,11 @@ public final class MoveReceiver {
             callback.accept(null);
         } else if (!(MoveCodec.decode(ByteBuffer.wrap(encoded)) instanceof MoveCommand.ForTarget command)) {
             callback.accept(MoveStatus.MALFORMED);
+        } else if (context.isUnconfirmed()
+                && command instanceof MoveCommand.Abort(var move)
+                && context.getTable().hasFenced(move)) {
+            // The confirmation waits for this source's release.
+            callback.accept(MoveStatus.FENCED);
         } else if (!context.getView().acceptsWrites()
                 || !context.getTable().isInitialized()
                 || context.isUnconfirmed()) {

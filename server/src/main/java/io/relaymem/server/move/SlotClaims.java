@@ -19,6 +19,8 @@ public record SlotClaims(String cluster, List<Range> ranges) {
         IMPORTING,
         /** It has the data, but serves it only if no other cluster has a higher version. */
         HOLDING,
+        /** It has the data, and may serve it again without asking its target, if an operator has declared that one lost. */
+        SEALED,
         SERVING
     }
 
@@ -30,7 +32,7 @@ public record SlotClaims(String cluster, List<Range> ranges) {
      */
     public record Range(SlotRange slots, Claim claim, long version, String hintedOwner, long hintedVersion) {
         boolean holdsData() {
-            return claim == Claim.HOLDING || claim == Claim.SERVING;
+            return claim != Claim.NONE && claim != Claim.IMPORTING;
         }
     }
 
@@ -68,7 +70,7 @@ public record SlotClaims(String cluster, List<Range> ranges) {
     private static Claim selectClaim(SlotState state, boolean isUnconfirmed) {
         return switch (state) {
             case OWNED -> isUnconfirmed ? Claim.HOLDING : Claim.SERVING;
-            case SEALED -> Claim.HOLDING;
+            case SEALED -> isUnconfirmed ? Claim.HOLDING : Claim.SEALED;
             case IMPORTING -> isUnconfirmed ? Claim.NONE : Claim.IMPORTING;
             case PURGING, ABSENT -> Claim.NONE;
         };
