@@ -345,7 +345,7 @@ public final class MoveRules {
         }
         long chunkCount = record.chunkCounts().get(chunk.partition());
         if (chunk.sequence() != chunkCount) {
-            return chunk.sequence() < chunkCount ? MoveStatus.DUPLICATE : MoveStatus.TOO_EARLY;
+            return chunk.sequence() < chunkCount ? MoveStatus.DUPLICATE : MoveStatus.OUTDATED;
         }
         // A snapshot at this index would omit a higher version.
         if (position.index() <= chunk.sourceIndex()) {

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends HTTP requests to the nodes of the fleet, with this node's TLS files, on a loop of its own. Any thread may use it. */
 final class ClusterClient implements AutoCloseable {
-    private static final int MAX_IDLE_CONNECTIONS_PER_NODE = 64;
+    private static final int MAX_IDLE_CONNECTIONS_PER_NODE = 32;
     private static final AttributeKey<CompletableFuture<Response>> RESPONSE = AttributeKey.valueOf("move-response");
 
     /** {@code token} is sent as the bearer token. A request without {@code body} is a GET. */

@@ -25,9 +25,6 @@ final class SlotCopy {
     /** With a rate limit, the smaller chunks delay the clients' writes less. */
     private static final int THROTTLED_CHUNK_DIVISOR = 4;
 
-    /** Without a rate limit, a stream sends this many chunks ahead, so that the export, the log and the import overlap. */
-    private static final int MAX_UNANSWERED_COUNT = 3;
-
     /** A chunk whose command is encoded. {@code command} is null if the target needs none. */
     @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
     private record PreparedChunk(ExportedChunk exported, byte @Nullable [] command) {}
@@ -107,13 +104,6 @@ final class SlotCopy {
         private final int partition;
         private long chunkCount;
         private boolean isBusy;
-        private boolean isReading;
-        private int unansweredCount;
-
-        /** Whether the last chunk that was read had a digest, and the target has not failed to confirm it. */
-        private boolean isCaughtUp;
-
-        private int lastChunkRound;
         private int finishedRound;
 
         /** The digest that the target has confirmed for its present copy, or null. */
@@ -139,7 +129,6 @@ final class SlotCopy {
         }
 
         private void readChunk(int reservedBytes) {
-            isReading = true;
             int chunkRound = round;
             long chunkMinIndex = minIndex;
             steps.readSlots(
@@ -148,7 +137,7 @@ final class SlotCopy {
                     () -> onFailure.accept(null));
         }
 
-        /** Runs in the background, while no other thread changes what it reads. */
+        /** Runs in the background, while no other thread uses the stream. */
         private @Nullable PreparedChunk prepareChunk(long chunkMinIndex) {
             ExportedChunk chunk = reader.exportChunk(partition, chunkMinIndex, chunkBytes);
             if (chunk == null) {
@@ -175,42 +164,20 @@ final class SlotCopy {
             byte[] command = chunk.command;
             hasExpiringMemories |= chunk.exported.hasExpiringMemory();
             nextSendNanos += maxBytesPerSecond == 0 ? 0 : computeSendNanos(byteCount - reservedBytes);
-            isReading = false;
-            isCaughtUp = digest != null;
-            lastChunkRound = chunkRound;
-            if (command != null) {
+            if (command == null) {
+                finishChunk(digest != null, chunkRound);
+                return;
+            }
+            steps.sendCommand(move.target(), () -> command, status -> {
+                if (status != MoveStatus.OK && status != MoveStatus.DUPLICATE) {
+                    onFailure.accept(status);
+                    return;
+                }
                 chunkCount++;
-                unansweredCount++;
-                confirmedDigest = null;
-                steps.sendCommand(move.target(), () -> command, status -> onAnswer(status, byteCount, digest));
-            }
-            continueAfterChunk();
-        }
-
-        private void onAnswer(MoveStatus status, int byteCount, @Nullable Long digest) {
-            if (status != MoveStatus.OK && status != MoveStatus.DUPLICATE) {
-                onFailure.accept(status);
-                return;
-            }
-            unansweredCount--;
-            copiedBytes += byteCount;
-            if (digest != null) {
-                isCaughtUp = status == MoveStatus.OK;
-                confirmedDigest = isCaughtUp ? digest : null;
-            }
-            continueAfterChunk();
-        }
-
-        /** No chunk follows one with a digest before that is answered. */
-        private void continueAfterChunk() {
-            if (isReading) {
-                return;
-            }
-            if (unansweredCount == 0) {
-                finishChunk(isCaughtUp, lastChunkRound);
-            } else if (!isCaughtUp && maxBytesPerSecond == 0 && unansweredCount < MAX_UNANSWERED_COUNT) {
-                readChunk(0);
-            }
+                copiedBytes += byteCount;
+                confirmedDigest = status == MoveStatus.OK ? digest : null;
+                finishChunk(confirmedDigest != null, chunkRound);
+            });
         }
 
         private void finishChunk(boolean isComplete, int chunkRound) {
