@@ -16,3 +16,9 @@ the anchors with the wall clocks was not tried, because one fast uptime could th
 **Test.** `MinorityClocksTest.threeCorrectWallClocksSetTheOffsetAlthoughTheirAnchorsDisagree`, with a mutation.
 
 **Cost.** None measured.
+
+## A contest without a silent node
+
+Seed 38477 left seven healthy nodes without a leader for good. Three anchors were 8 s behind, one 6 s, one was correct, and two nodes had none. Only three anchors counted as behind, because that was measured against
+the median, so the correct time stayed contested. Four counted against its confirmation by the wall clocks. A time is now not contested if all nodes report and a majority has earlier anchors
+(`SeedRegressionTest.majorityWithDifferentEarlierTimesEndsTheContest`). We found no such state for five nodes, on paper.

@@ -92,7 +92,7 @@ The argument above had taken the existing proof of F for granted, and that assum
 1da26b19 has the hole too**. The 41,000 random runs had not found it.
 
 F's commit lacked what the confirmation round gives an election. The leader now notes when it last received an answer from a new process or generation. An unverified or merely present node counts only with an answer to a later
-request, so all those processes ran at that moment, and their faults count together. That costs one heartbeat in a recovery. It also covers two present nodes among seven, which the reviewer's narrower rule, by our reasoning, would not.
+request, so all those processes ran at that moment, and their faults count together. That costs one heartbeat in a recovery. It also covers two present nodes among seven, which a first, narrower proposal did not (`DeposedLeaderOfSevenTest`).
 
 ## The price
 

@@ -103,3 +103,11 @@
     - in: consensus.election.Election
       from: "|| (round.isActive() && nowNanos - supportEndNanos < 0)"
       to: ""
+
+- name: contest_outlasts_the_answers_of_all_nodes
+  rule: A later time is not contested if all nodes report and a majority has earlier anchors
+  test: scenario.SeedRegressionTest#majorityWithDifferentEarlierTimesEndsTheContest(long)
+  edits:
+    - in: consensus.time.TimeSupport
+      from: "&& !isRefutedByAllNodes(contestingMs, samples)"
+      to: ""

@@ -77,7 +77,18 @@ final class TimeSupport {
                 ? Long.MAX_VALUE
                 : Math.min(minRefutingUptimeMs, samples.uptimeMs() + BACKLOG_DRAIN_MS);
         boolean canReachMajority = samples.nodeCount() - behindCount >= samples.getMajority();
-        return canReachMajority ? contestingMs : ClockReading.NO_TIME;
+        return canReachMajority && !isRefutedByAllNodes(contestingMs, samples) ? contestingMs : ClockReading.NO_TIME;
+    }
+
+    /** The anchors of a majority can precede {@code timeMs} and still differ among themselves. With no node silent, waiting would not end. */
+    private boolean isRefutedByAllNodes(long timeMs, SampleSet samples) {
+        return timeMs != ClockReading.NO_TIME
+                && samples.hasAllNodes()
+                && samples.samples().stream()
+                                .filter(sample -> sample.receivedUptimeMs() >= minRefutingUptimeMs
+                                        && cannotConfirmLaterTime(timeMs - MIN_CONTESTING_LEAD_MS, sample, samples))
+                                .count()
+                        >= samples.getMajority();
     }
 
     /**

@@ -3,24 +3,29 @@ package io.relaymem.simulator.random;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
+import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.event.SeededRandom;
 import io.relaymem.simulator.network.Network;
 import io.relaymem.simulator.network.NodeMasks;
+import io.relaymem.simulator.network.Packet;
 import io.relaymem.simulator.script.LivenessCheck;
 import io.relaymem.simulator.script.Script;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /** Faults that leave a node running and connected: it lacks CPU, loses packets, downloads slowly, or clients cannot reach it. */
-final class GrayFaults {
-    /** Below the rate at which {@link #requireCatchUp} extends the log. */
+final class GrayFaults implements ClusterObserver {
+    /** Below the rate at which {@link #requireCatchUp} extends the log. A snapshot above twice this size gets a higher one. */
     private static final long DOWNLOAD_BYTES_PER_SECOND = 4_000;
 
     /** The invariants list at most 1,000 memories of a namespace. */
@@ -35,6 +40,7 @@ final class GrayFaults {
     private final Workload workload;
     private final DiskFaultBound bound;
     private final Set<SimulatedNode> starvedNodes = new HashSet<>();
+    private final Map<Integer, Long> downloadRatesByNodeId = new HashMap<>();
 
     GrayFaults(Script script, Schedule schedule, Workload workload, DiskFaultBound bound) {
         this.script = script;
@@ -45,6 +51,17 @@ final class GrayFaults {
         this.schedule = schedule;
         this.workload = workload;
         this.bound = bound;
+    }
+
+    @Override
+    public void onDelivered(Packet packet) {
+        if (packet.message() instanceof Message.SnapshotOffer offer
+                && downloadRatesByNodeId.containsKey(packet.receiver())) {
+            network.limitBulkRate(
+                    packet.receiver(),
+                    downloadRatesByNodeId.merge(
+                            packet.receiver(), offer.snapshot().byteCount() / 2, Math::max));
+        }
     }
 
     /** The fault lasts for up to several election timeouts. */
@@ -143,6 +160,7 @@ final class GrayFaults {
 
     private void slowDownloads(SimulatedNode node) {
         node.reportAction("downloads slowly");
+        downloadRatesByNodeId.put(node.getId(), DOWNLOAD_BYTES_PER_SECOND);
         network.limitBulkRate(node.getId(), DOWNLOAD_BYTES_PER_SECOND);
     }
 
@@ -158,6 +176,7 @@ final class GrayFaults {
 
     private void endFaults(SimulatedNode node) {
         starvedNodes.remove(node);
+        downloadRatesByNodeId.remove(node.getId());
         network.setLossRate(node.getId(), 0);
         network.limitBulkRate(node.getId(), 0);
         workload.setUnreachableMask(0);

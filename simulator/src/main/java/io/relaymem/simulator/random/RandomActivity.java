@@ -101,6 +101,7 @@ public final class RandomActivity {
     void enableGrayFaults() {
         grayFaults = new GrayFaults(script, schedule, workload, diskFaultBound);
         faults.addGrayFaults(grayFaults);
+        cluster.addObserver(grayFaults);
     }
 
     /** Adds the {@link HostFaults} to the faults that this run can draw. */

@@ -19,12 +19,34 @@ import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.network.Packet;
+import io.relaymem.simulator.script.Script;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bugs that random seeds found, as schedules that keep their meaning when a change to the code changes those seeds. */
 class SeedRegressionTest extends Scenario {
+    /** Four of seven anchors are behind, by two different amounts, one is correct, and two nodes have none. The order of the first reports matters. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void majorityWithDifferentEarlierTimesEndsTheContest(long seed) {
+        scriptFactory = settings -> new Script(settings, seed);
+        useSettings(ClusterSettings.DEFAULT.withNodeCount(7));
+        script.enterRaftPhase(A);
+        script.runOnly(E).runFor(6 * SECOND);
+        script.runOnly(C, E).runFor(3 * SECOND);
+        getNode(B).restartProcess(CrashKind.REBOOT);
+        getNode(D).restartProcess(CrashKind.REBOOT);
+
+        script.runAll().allowElections();
+        script.runFor(10 * SECOND);
+
+        assertThat(script.getCluster().getNodes())
+                .anyMatch(node -> node.getView().acceptsWrites());
+    }
+
     @Test
     void digestCheckWhoseReportsAreLostFailsBeforeItsTimeout() {
         script.enterLegacyPhase(A);
