@@ -107,7 +107,7 @@ Builds ran in one JVM as above, with 100 namespaces. Each row compares two build
 | A shard's lock in one object; load it and the slot's totals ahead (cf34aebf) | | | | 3.28 to 3.22 | 5.41 to 5.39 |
 | No lambda for each search (ab164de8) | | | 8.52 to 8.36 | | 5.13 to 5.06 |
 | `Scan` as a class, for calls without an interface table (28cf977d) | 0.94 to 0.87 | 3.23 to 3.11 | 8.36 to 8.19 | | 5.06 to 4.94 |
-| Lost: ranking the first scores without branches, and a flat bitmap in the allocator (LOSTHASH, removed by the next commit) | | | 9.01 to 8.86 | 3.22 to 3.21 | 5.39 to 5.35 |
+| Lost: ranking the first scores without branches, and a flat bitmap in the allocator (3b371181, removed by the next commit) | | | 9.01 to 8.86 | 3.22 to 3.21 | 5.39 to 5.35 |
 
 Together that is **7% of the engine, or about 0.6 µs a request in a cluster**, calculated from the rows.
 
