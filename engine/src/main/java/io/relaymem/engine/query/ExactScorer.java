@@ -32,6 +32,7 @@ final class ExactScorer {
     private long expiryTimeMs = Expiry.NOTHING_EXPIRED;
     private int insertionCount;
     private boolean isSorted;
+    private boolean filtersUnderLock;
 
     /** Whether the writer may have moved or removed records, so that one can be seen twice. */
     private boolean mayRepeat;
@@ -52,6 +53,7 @@ final class ExactScorer {
         minScore = request.minScore();
         mayRepeat = false;
         isSorted = false;
+        filtersUnderLock = false;
         insertionCount = 0;
         deferredRecords.clear();
     }
@@ -108,7 +110,12 @@ final class ExactScorer {
     }
 
     boolean hasSlowFilter() {
-        return filter != null && filter.isSlow();
+        return filter != null && filter.isSlow() && !filtersUnderLock;
+    }
+
+    /** Until {@link #resetResults}, tests even a slow filter within a step, so that the cutoff rises there and few records are tested. */
+    void filterUnderLock() {
+        filtersUnderLock = true;
     }
 
     /** See {@link RecordFilter#limitStepSize}. */

@@ -27,6 +27,8 @@ public final class SearchScan extends Scan {
     /** The coarse codes of this many components take about 0.1 ms to read, which a write to the shard may have to wait. */
     private static final int MAX_COMPONENTS_PER_STEP = 2 << 20;
 
+    private static final double MAX_STEP_NANOS = 100_000;
+
     /** Reading a compact vector takes as long as reading the codes of 2 to 4 slots. */
     private static final int SLOTS_PER_COMPACT_VECTOR = 3;
 
@@ -116,6 +118,10 @@ public final class SearchScan extends Scan {
                     search.filter(),
                     cursor.countRemaining() / SLOTS_PER_CANDIDATE);
             isApproximate = !search.isExact() && narrowed == null && beginApproximation(search, namespace);
+            if (narrowed == null && !isApproximate && scorer.hasSlowFilter() && fitsOneStep(search, namespace)) {
+                scorer.filterUnderLock();
+                slotsPerStep = maxSlotsPerStep;
+            }
         }
         if (isApproximate) {
             Progress progress = Objects.requireNonNull(approximateSearch).runStep(namespace, slotsPerStep);
@@ -192,6 +198,12 @@ public final class SearchScan extends Scan {
         SharedSearch search = shared;
         shared = null;
         return search == null ? LongArrayList.of() : search.finishSearch();
+    }
+
+    private boolean fitsOneStep(RecallRequest.Search search, long namespace) {
+        return !VectorIndex.mayHaveCompactVectors(namespace)
+                && VectorIndex.getSlotCount(namespace) <= maxSlotsPerStep
+                && estimateNanos(namespace, search) <= MAX_STEP_NANOS;
     }
 
     private boolean beginApproximation(RecallRequest.Search search, long namespace) {

@@ -131,8 +131,8 @@ public final class VersionIndex {
         long entries = getEntry(getPage(namespace, pageIndex), 0);
 
         // A branch on each signature would be mispredicted at every match, which also discards the loads in progress.
-        long matchMask = 0;
-        for (int i = 0; i <= (int) position; i++) {
+        long matchMask = signature == 0 ? -1L >>> (Long.SIZE - 1 - (int) position) : 0;
+        for (int i = 0; signature != 0 && i <= (int) position; i++) {
             int missingBits = signature & ~getInt(entries + (long) i * ENTRY_BYTES + SIGNATURE);
             matchMask |= ((Integer.toUnsignedLong(missingBits) - 1) >>> (Long.SIZE - 1)) << i;
         }
