@@ -71,6 +71,22 @@ The variants of each group alternated; the noise between minutes is about 1 s.
 Higher thresholds for C1 lost although they are as fast: the request warm-up then compiles nothing. The options apply only if the machine, or the affinity of the starting command, has one CPU. A method that runs 1,000 times a second
 is optimized after a minute instead of 5 s, which would cost a short benchmark at a high rate more than the start gains. That cost was not measured.
 
+On one vCPU of an idle machine, under 3,500 requests/s of 100 plain clients, which send a third of their recalls to the new node at once:
+
+| Start | Serves after, s | Recall p99 in the next seconds, ms |
+|---|---|---|
+| With the archive | 6.5 | 3.5, 14.3, 3.2, 4.3 |
+| | 6.0 | 19.6, 9.9, 2.6, 4.8 |
+| | 5.8 | 13.6, 4.3, 3.1 |
+| | 5.6 | 1.1, 6.2, 2.9 |
+| Without | 6.8 | 1.2, 4.8, 2.6 |
+| | 6.3 | 1.9, 3.2, 2.0 |
+
+**The target of 5 s is still missed**: the limits hold after 6.3 to 8.5 s. The earlier runs used the Java client, so we do not know whether the delayed compilations cause those first seconds.
+
+A profile of a load of 2.7 GB, nine tenths of it deltas, was flat too. On three busy vCPUs the load threads took 4.5 s of CPU for each GB, and reading, distributing and page faults 1.2 s. That is 1.4 s for each GB on four cores, and
+building the vector index later would save a sixth.
+
 ## What stands in the way
 
 Without the request warm-up the ports would open about 2 s earlier, and the same compilations would then delay requests. Only stored machine code removes the compilers' 3.6 s and the time in unoptimized code, and JDK 25 has none.
