@@ -24,7 +24,7 @@ All shared 20 of 32 AMD EPYC vCPUs with other work, at the lowest priority and a
 | 1 | 500 + 200 | 110 s | | 15 | 67,800; 21,353 | 75 invalid replies, a fault of the check: it sent listings, whose replies in a changed fleet have one more field |
 | 2 | 1,000 + 2,000 | 406 s | | 47 | 554,288; 791,849 | Passed |
 | 3 | 1,000 + 4,000 | 303 s | 65 | 47 | 409,092; 1,163,965 | Passed |
-SEED4
+| 4 | 2,000 + 8,000 | 436 s | 89 | 49 | 1,179,590; 3,326,256 | Passed, at a load average of 75 |
 
 **The check can fail.** A build whose source skips the last round after the seal gave 148 violations of six promises in a run with two clusters.
 

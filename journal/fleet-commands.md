@@ -36,7 +36,7 @@ because both machines vote for a moment.
 Two clusters of three nodes with 300,000 memories ran `bench --workload steady --rate 3000` for 85 s, on 20 shared vCPUs of a busy AMD EPYC machine. Meanwhile the fleet grew to four clusters, was rebalanced twice, with
 the source's leader killed during a copy, and shrank to two. None of 254,500 requests failed, 1.16 million checked answers were right, and the digests were equal. `add-cluster` took 7 s, and removing a cluster with 40 MB 5 s.
 
-The second rebalance moved another 19 MB of 156, in both of two runs, to the clusters that held the killed leader's slots. Its counts of the last minute, which included loading the data, had died with it. Nothing corrects for that yet.
+The second rebalance moved another 19 MB of 156, in both of two runs, to the clusters that held the killed leader's slots. Its counts of the last minute, which included loading the data, had died with it. All nodes now report only the time since the latest start of one. Scaling the restarted node's counts instead would not bring back a burst that only it had seen.
 
 ## Clients of release 1da26b19
 
@@ -51,5 +51,5 @@ command repeats only the clusters whose slots have changed, until the headers pa
 A host's fleet file is not rewritten after a move, and would then accept exactly the outdated backup. `init-node` has no token, so `/health` names a cluster's slots, and `init-node` refuses those that another cluster reports.
 A cluster that it cannot reach is not checked.
 
-**What stands in the way.** A restored cluster serves its backup's slots at once, before anyone can tell it that some have moved. So the tools refuse a backup whose slots differ from the present ones, although one from
-before the cluster gave slots away holds all that is needed. Accepting it needs a restored node that serves nothing until it has the other clusters' versions.
+**What stands in the way.** The tools refuse a backup whose slots differ from the present ones, although one from
+before the cluster gave slots away holds all that is needed. The nodes can now [delete the excess](lost-clusters.md), but only at cluster version 2, and only if the backup has a slot table or the configuration has the backup's slots.

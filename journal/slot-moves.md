@@ -20,7 +20,7 @@ The seal and the fence stayed. Most of the rest changed while reading the engine
 | One digest at the fence | A digest for each partition, whenever its stream catches up | Each slot keeps a running sum, so the check is free of scans. It omits expiring memories, on which two clusters never agree. |
 | After the seal, only the target can abort | Only after a fence was *sent* | Each process records an attempt with a new id before it copies, so it alone can send that fence. If it has not, it resumes by itself. A target that fails then blocks the slots only within one round trip. |
 | Nodes use the fleet's tokens | A key derived from the source's secret | Nodes hold only hashes of tokens. The operator's request registers the key's hash at the target. It is checked without tokens too, so an abort cannot be answered by another cluster at a reused address. |
-| A restored cluster asks all others before it serves | Not built | It would make every restore depend on all clusters. The restore command compares the backup's slots with the fleet file instead. |
+| A restored cluster asks all others before it serves | [Built later](lost-clusters.md) | At first only the restore command compared the backup's slots with the fleet file. |
 
 The price of the live copy is that its state is in one process. A new leader of the source copies everything again.
 
@@ -84,15 +84,35 @@ The rest of the gap is the commit of `Release`, the lookup of the target's leade
   the replica thread of the target's leader running 90 to 100% of the time, and the followers' 50 to 95%. The profiler's 2 ms timer must have lost samples.
 - **The pause does not grow with the size:** 20 to 52 ms for 20 MB, and 37 ms for 2 GB.
 
+### Beside the disk and Valkey
+
+On the same 12 vCPUs, with the threads of five CPUs for each node, 400 MB and 2,000 requests/s. The disk wrote 2.0 GB/s with `dd bs=1M count=1000 oflag=direct conv=fsync`, so half of it for the target's three nodes is 333 MB/s.
+
+| System | MB/s of successive moves | Write gap, ms | p99 of other slots, ms |
+|---|---|---|---|
+| One chunk of a stream in flight | 99, 124, 217, 279, 227, 188 | 63, 27, 26, 24, 26, 29 | 42, 28, 24, 14, 20, 28 |
+| Three in flight (8656cc07, removed) | 64, 96, 169, 160, 179, 169 | 92, 93, 83, 90, 74, 82 | 170, 121, 106, 70, 101, 90 |
+| Valkey 9.1.0, without load | 250, 250, 266 | | |
+
+Valkey had two primaries with two asynchronous replicas each, no persistence, and hashes of 100 fields of 520 bytes; it ran `CLUSTER MIGRATESLOTS`. It builds no vector index and waits for no disk or replica.
+A run with `appendfsync always` failed for a fault of the script, and was not repeated.
+
+- **Wrong guess: the window limits the copy.** In a profile with apply threads no thread was saturated: the import took about 2.5 ms for each MB on each node, of which 40% built the vector index and 25% hashed records. So the 16 chunks seemed to pass
+  through the stages in step. But three times as many only lengthened the queue in front of the target's own writes. That is one run of each, on CPUs that the six nodes shared.
+- **A node's first move is half as fast as its later ones**, while the compiler works on the import. That is the move that users see.
+
+### Membership changes and restarts
+
+The same benchmark runs `cluster` commands. With 200 MB, 10,000 requests/s and two CPUs for each node, the longest write gaps were 15 ms for `add-node`, 19 ms for `move-node` of the leader, 23 ms for `remove-node` of the leader, and 25 ms
+for a rolling `restart`, which is also an upgrade between builds of one cluster version. No request failed. The four moves of that run had 72, 48, 32 and 20 ms, and the 2 s before them 82 ms: on this machine, noise alone exceeds the aim of 50 ms.
+
 ## What stands in the way
 
-With two CPUs, one thread of the target's leader does everything: it reads the HTTP body, copies it, checksums it twice, appends it, sends it to each follower, and imports it. In the profile, the import and the sends are its largest parts.
-With apply threads no thread exceeded 70%, but the 12 CPUs were shared with the compilers and the nodes' warm-ups, threads waited for a CPU up to a third of the time, and the rate was still rising at 190 MB/s. In order:
+With two CPUs, one thread of the target's leader does everything: it reads the HTTP body, copies it, checksums it twice, appends it, sends it to each follower, and imports it. With apply threads, the compilers and the nodes compete for the 12 CPUs. In order:
 
-1. Measure on nodes with their own CPUs. Only that shows the next limit.
+1. Compile the import before a node's first move, which would nearly double that one's rate.
 2. Pass the body to the log without the copies, and prefetch and quantize the imported records in batches.
-3. Let a stream send its next chunk before the answer. All 16 now have one in flight, so at most 4 MB are.
-4. Redirect once the target has answered the fence, instead of after `Release` has committed, and compile the import before a node's first move.
-5. Continue an attempt across a planned transfer of leadership, and end a move after several attempts whose seals timed out. It now retries until an operator aborts it.
+3. Redirect once the target has answered the fence, instead of after `Release` has committed.
+4. Continue an attempt across a planned transfer of leadership, and end a move after several attempts whose seals timed out. It now retries until an operator aborts it.
 
-The aim of 0.6 GB/s was missed, as was half the disk's rate for three nodes, 200 MB/s. Valkey was not timed beside it, and no move was measured at 35,000 requests/s or on five nodes.
+The aims of 0.6 GB/s and of half the disk's rate were missed. No move was measured on five nodes.
