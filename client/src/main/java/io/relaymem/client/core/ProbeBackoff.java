@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Suspends probes while many results keep failing their confirmation. Queueing causes such failures, and each repeated recall
- * adds to it; the barrier executes a recall only once. See journal/hot-namespaces.md.
+ * adds to it; the barrier executes a recall only once. See journal/probes-at-high-rates.md.
  */
 final class ProbeBackoff {
     static final int WINDOW_SIZE = 2_048;
