@@ -106,6 +106,9 @@ A run with `appendfsync always` failed for a fault of the script, and was not re
 The same benchmark runs `cluster` commands. With 200 MB, 10,000 requests/s and two CPUs for each node, the longest write gaps were 15 ms for `add-node`, 19 ms for `move-node` of the leader, 23 ms for `remove-node` of the leader, and 25 ms
 for a rolling `restart`, which is also an upgrade between builds of one cluster version. No request failed. The four moves of that run had 72, 48, 32 and 20 ms, and the 2 s before them 82 ms: on this machine, noise alone exceeds the aim of 50 ms.
 
+In a quieter minute, with a gap of 3 ms before the first step, 20 MB at 35,000 requests/s gave 48, 42, 26 and 23 ms for four moves, 18 for `add-node`, 15 for `move-node` and 27 for `restart`. So the aim of 50 ms held, for a first move barely.
+The other slots' p99 was 9 to 30 ms during the moves, above the limits of 5 and 15 ms.
+
 ## What stands in the way
 
 With two CPUs, one thread of the target's leader does everything: it reads the HTTP body, copies it, checksums it twice, appends it, sends it to each follower, and imports it. With apply threads, the compilers and the nodes compete for the 12 CPUs. In order:
