@@ -22,7 +22,7 @@ public record ApplyThreads(
         LongConsumer progressListener) {
     /**
      * About 400 writes, which is one batch of a busy leader. Each further runnable thread preempts a client loop, and the loops
-     * that wait for a write apply too (journal/probes-at-high-rates.md).
+     * that wait for a write apply too (journal/applying-beside-recalls.md).
      */
     private static final int DEFAULT_MAX_INLINE_BYTES = 256 << 10;
 

@@ -135,7 +135,7 @@ public final class RequestScheduler {
 
     /**
      * Applies entries for which a {@link RecallGate} waits, instead of blocking until another thread has. Returns whether it
-     * found any. See journal/probes-at-high-rates.md.
+     * found any. See journal/applying-beside-recalls.md.
      */
     public boolean tryApplyAwaitedEntries() {
         PendingRecall recall = gatedRecalls.findOldestRecall();
