@@ -46,7 +46,8 @@ The first run failed one recall with `NO_QUORUM`. Its temporary patch set a sock
 
 - About 1.5% of the recalls meet an undecided write to their namespace, and wait for its commit (calculated from the skew and a write's 3 ms). They alone put the p99 near 4 ms.
 - The seconds' p99 falls from 6.7 to about 4 ms during the first 20 s, and again after the restart. Compilation on the nodes is the likely cause.
-- The generator sends 0.6% late, also in seconds without an event, although its threads hardly wait in a run queue. Other clients' work on the same thread and the wake-up of an idle vCPU are the candidates. More threads are the next thing to try.
+- The generator sends 0.6% late, also in seconds without an event, although its threads hardly wait in a run queue. **Wrong guess: other clients' work on the same thread.** On 12, one thread sent 0.4% late, and three 0.6%.
+  That leaves the wake-up of an idle vCPU, of which a recall needs about five. A generator that polls would show whether it is.
 
 The keys of a TLS handshake's first message were generated on the I/O thread, which was a quarter of what opening connections cost it after a kill. c8e1824c moves that away. Its gain was not measured by itself.
 
