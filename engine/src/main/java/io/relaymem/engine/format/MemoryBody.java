@@ -122,6 +122,47 @@ public record MemoryBody(
         return body;
     }
 
+    /** Returns {@code stored} with the fields of {@code given} that are in {@code fieldMask}. It copies each field once. */
+    static UnsafeBuffer mergeFields(UnsafeBuffer stored, UnsafeBuffer given, int fieldMask) {
+        UnsafeBuffer tags = (fieldMask & Mutation.TAGS) == 0 ? stored : given;
+        UnsafeBuffer text = (fieldMask & Mutation.TEXT) == 0 ? stored : given;
+        UnsafeBuffer metadata = (fieldMask & Mutation.METADATA) == 0 ? stored : given;
+        UnsafeBuffer vector = (fieldMask & Mutation.VECTOR) == 0 ? stored : given;
+        UnsafeBuffer[] sources = {stored, tags, text, metadata, vector};
+        int length = HEADER_BYTES;
+        for (int field = 0; field < sources.length; field++) {
+            length += getFieldLength(sources[field], field);
+        }
+        UnsafeBuffer merged = new UnsafeBuffer(new byte[length]);
+        merged.putChar(ID_LENGTH, stored.getChar(ID_LENGTH));
+        merged.putChar(TAGS_LENGTH, tags.getChar(TAGS_LENGTH));
+        merged.putChar(METADATA_LENGTH, metadata.getChar(METADATA_LENGTH));
+        merged.putChar(VECTOR_FORMAT, vector.getChar(VECTOR_FORMAT));
+        merged.putInt(TEXT_LENGTH, text.getInt(TEXT_LENGTH));
+        merged.putByte(TAG_COUNT, tags.getByte(TAG_COUNT));
+        for (int field = 0, offset = HEADER_BYTES; field < sources.length; field++) {
+            int sourceOffset = HEADER_BYTES;
+            for (int earlier = 0; earlier < field; earlier++) {
+                sourceOffset += getFieldLength(sources[field], earlier);
+            }
+            int fieldLength = getFieldLength(sources[field], field);
+            merged.putBytes(offset, sources[field], sourceOffset, fieldLength);
+            offset += fieldLength;
+        }
+        return merged;
+    }
+
+    /** The fields are numbered in their stored order: id, tags, text, metadata and vector. */
+    private static int getFieldLength(UnsafeBuffer body, int field) {
+        return switch (field) {
+            case 0 -> body.getChar(ID_LENGTH);
+            case 1 -> body.getChar(TAGS_LENGTH);
+            case 2 -> body.getInt(TEXT_LENGTH) & TEXT_LENGTH_MASK;
+            case 3 -> body.getChar(METADATA_LENGTH);
+            default -> getVectorBytes(body.getChar(VECTOR_FORMAT));
+        };
+    }
+
     public static byte[] decodeId(UnsafeBuffer body) {
         return Buffers.copyRange(body, HEADER_BYTES, body.getChar(ID_LENGTH));
     }

@@ -149,19 +149,7 @@ public record Mutation(Kind kind, int fieldMask, long ttlMs, long ifVersion, Mem
 
     /** Returns {@code storedBody} with the fields of this update replaced. */
     public UnsafeBuffer mergeInto(UnsafeBuffer storedBody) {
-        MemoryBody stored = MemoryBody.decode(storedBody);
-        MemoryBody given = MemoryBody.decode(body);
-        MemoryBody tagSource = (fieldMask & TAGS) == 0 ? stored : given;
-        MemoryBody vectorSource = (fieldMask & VECTOR) == 0 ? stored : given;
-        return new MemoryBody(
-                        stored.id(),
-                        tagSource.tagCount(),
-                        tagSource.tags(),
-                        (fieldMask & TEXT) == 0 ? stored.text() : given.text(),
-                        (fieldMask & METADATA) == 0 ? stored.metadata() : given.metadata(),
-                        vectorSource.vectorFormat(),
-                        vectorSource.vector())
-                .encode();
+        return MemoryBody.mergeFields(storedBody, body, fieldMask);
     }
 
     int getEncodedSize() {
