@@ -29,14 +29,23 @@ final class PrefixRecallTest {
     @AutoClose
     private final EngineDriver driver = new EngineDriver(options);
 
-    @ParameterizedTest(name = "seed {0}, {1} namespaces, {2} ids, mass expiry {3}")
-    @CsvSource({"1, 3, 8, false", "2, 300, 4, false", "3, 12, 1500, false", "4, 30, 300, true"})
-    void matchesReference(long seed, int namespaceCount, int idCount, boolean hasMassExpiry) {
+    @ParameterizedTest(name = "seed {0}, {1} namespaces, {2} ids, mass expiry {3}, refreshes {4}")
+    @CsvSource({
+        "1, 3, 8, false, false",
+        "2, 300, 4, false, false",
+        "3, 12, 1500, false, false",
+        "4, 30, 300, true, false",
+        "5, 2, 8, false, true"
+    })
+    void matchesReference(long seed, int namespaceCount, int idCount, boolean hasMassExpiry, boolean hasRefreshes) {
         SplittableRandom random = new SplittableRandom(seed);
         ReferenceEngine reference = new ReferenceEngine(options);
         RequestGenerator generator = new RequestGenerator(random, VECTOR.length, namespaceCount, idCount);
         if (hasMassExpiry) {
             generator.enableMassExpiry();
+        }
+        if (hasRefreshes) {
+            generator.enableRefreshes();
         }
         int resultCount = 0;
         for (int step = 0; step < 500; step++) {
@@ -95,6 +104,18 @@ final class PrefixRecallTest {
                 .containsOnlyKeys(names)
                 .allSatisfy((_, found) -> assertThat(found).hasSize(330).containsOnly(found.getFirst()));
         assertThat(versions.values().stream().map(List::getFirst)).allMatch(version -> version > result.index);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void refreshChangesNoRankAmongEqualUpdateTimes(int limit) {
+        rewriteNamespace("a/1", 3);
+        driver.applyOperations("a/1", createRemember("newest", "text", null));
+
+        driver.applyOperations("a/1", new Operation.Refresh(toBytes("m2"), 60_000, Operation.ANY_VERSION));
+
+        assertThat(driver.recall(createRequest("a/", false, limit)).getIds())
+                .isEqualTo(List.of("newest", "m0", "m1", "m2").subList(0, limit));
     }
 
     @Test

@@ -155,11 +155,9 @@ public final class RecentScan extends Scan {
 
     private int compareRecords(long left, long right) {
         int order = Long.compare(MemoryRecord.getUpdatedAtMs(right), MemoryRecord.getUpdatedAtMs(left));
-        if (order != 0) {
-            return order;
+        if (order == 0 && ordersTiesByVersion) {
+            order = Long.compare(MemoryRecord.getContentVersion(right), MemoryRecord.getContentVersion(left));
         }
-        return ordersTiesByVersion
-                ? MemoryRecord.compareVersionOrder(right, left)
-                : MemoryRecord.compareIds(left, right);
+        return order != 0 ? order : MemoryRecord.compareIds(left, right);
     }
 }
