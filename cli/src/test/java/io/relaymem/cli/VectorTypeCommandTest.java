@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
-import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.admin.NodeStatus;
@@ -15,8 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code --vector-type}, and the documented conversion of existing memories. */
-@ShortWarmup
+/** {@code --vector-type}, and the documented conversion of existing memories. Only this test warms up a node with a compact type. */
 class VectorTypeCommandTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();

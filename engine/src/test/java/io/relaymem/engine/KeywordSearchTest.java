@@ -147,7 +147,7 @@ final class KeywordSearchTest {
     void indexingContinuesAfterTheSearchHasTimedOut() {
         storeNumberedMemories("other", 1, 1);
         searchText("other", "0");
-        storeNumberedMemories("n", 50_000, 0);
+        storeNumberedMemories("n", 50_000, 1);
         RecallRequest search = createSearch("n", "17", new float[0]);
         long unindexedBytes = getOffHeapBytes();
 

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares searches whose steps other threads share with the same searches on one thread. */
 final class SharedSearchTest {
@@ -33,12 +33,15 @@ final class SharedSearchTest {
     @AutoClose
     private EngineDriver driver;
 
-    /** Helpers and writes alternate with the search's own steps. Forgets move the last vectors into scanned and unscanned slots. */
+    /**
+     * Helpers and writes alternate with the search's own steps. Forgets move the last vectors into scanned and unscanned slots.
+     * The vector index holds int8 vectors of up to 128 dimensions.
+     */
     @ParameterizedTest
-    @EnumSource(names = {"FLOAT32", "INT8"})
-    void helpedSearchReturnsStateAtItsFirstStep(VectorType vectorType) {
+    @CsvSource({"FLOAT32, 4", "INT8, 4", "INT8, 129"})
+    void helpedSearchReturnsStateAtItsFirstStep(VectorType vectorType, int dimension) {
         type = vectorType;
-        loadMemories();
+        loadMemories(dimension);
         for (int iteration = 0; iteration < 6; iteration++) {
             AtomicInteger helpedStepCount = new AtomicInteger();
             checkSearch(iteration, work -> {
@@ -57,7 +60,7 @@ final class SharedSearchTest {
 
     @Test
     void concurrentHelpersChangeNoResultAndEndWithTheSearch() {
-        loadMemories();
+        loadMemories(4);
         List<CompletableFuture<Void>> helpers = new ArrayList<>();
         List<SharedWork> offeredWork = new ArrayList<>();
         Consumer<SharedWork> startHelper = work -> {
@@ -112,9 +115,7 @@ final class SharedSearchTest {
         };
     }
 
-    /** Shorter int8 vectors would be in the vector index, like float32 ones. */
-    private void loadMemories() {
-        int dimension = type == VectorType.INT8 ? 129 : 4;
+    private void loadMemories(int dimension) {
         generator = new RequestGenerator(random, dimension, 1, 1);
         driver = new EngineDriver(EngineDriver.createOptions(dimension));
         for (int first = 0; first < ID_COUNT; first += BATCH_SIZE) {
