@@ -70,7 +70,18 @@ With 10,000 connections it takes 250 ms, and a busy leader's followers wait for 
 | A longer timeout whenever the leader has many connections | Every real failure would cost 900 ms instead of 120. |
 | Announce the pause | Chosen. A hint in the leader's messages makes the followers use their longest timeout, from 120 ms before the collection until its end. |
 
+## Seven storms on an idle machine
+
+Each node had four of 32 vCPUs. The timeouts alternated.
+
+| Timeout | All served, s | Recall p99, ms | Write p99, ms | Longest pause, ms |
+|---|---|---|---|---|
+| 3 s | 5.4, 3.6, 3.7, 3.4 | 4.5, 3.4, 3.5, 3.4 | 11.1, 15.9, 10.8, 8.1 | 21, 30, 30, 27 |
+| 1 s | 4.8, 4.9, 4.6 | 3.5, 3.8, 3.2 | 21, 63, 63 | 38, and full collections of 112 and 115 |
+
+Those full collections were shorter than the election timeout, so only the simulator shows that the announcement prevents an election.
+
 ## What stands in the way
 
-- Connected users are outside the limits for the 5 s of the storm: about 14% of that time is pauses, and a write waits for several threads in turn.
+- Writes miss their limit if the clients give up after 1 s, and so open 30,000 connections in waves. Collections then take a fifth of the time.
 - The garbage of each storm stays in the old generation. A later full collection with 10,000 open connections takes about 250 ms.
