@@ -82,7 +82,7 @@ The rest of the gap is the commit of `Release`, the lookup of the target's leade
 - **Wrong guess: oversized log buffers.** A chunk of 256 KiB plus its header does not fit one pooled buffer of the log. Chunks of 240 KiB, which do, were no faster in one run. They stay, because the figures are theirs.
 - **Wrong guess: the stages wait for each other.** The profile showed only 1.2 ms of import and 0.3 ms of export for each MB, out of 7 ms, so the 16 streams seemed to pass through the stages in step. But `/proc/PID/task/*/schedstat` showed
   the replica thread of the target's leader running 90 to 100% of the time, and the followers' 50 to 95%. The profiler's 2 ms timer must have lost samples.
-- **The pause does not grow with the size:** 20 to 52 ms for 20 MB, and 37 ms for 2 GB.
+- **At this load, the pause does not grow with the size:** 20 to 52 ms for 20 MB, and 37 ms for 2 GB.
 
 ### Beside the disk and Valkey
 
@@ -109,11 +109,25 @@ for a rolling `restart`, which is also an upgrade between builds of one cluster 
 In a quieter minute, with a gap of 3 ms before the first step, 20 MB at 35,000 requests/s gave 48, 42, 26 and 23 ms for four moves, 18 for `add-node`, 15 for `move-node` and 27 for `restart`. So the aim of 50 ms held, for a first move barely.
 The other slots' p99 was 9 to 30 ms during the moves, above the limits of 5 and 15 ms.
 
+### 2 GB on an idle machine
+
+32 AMD EPYC vCPUs, six nodes on one disk of 2.4 GB/s, 35,000 requests/s. Without a move, the gap was 2.6 ms and the p99 2.1 ms. No request failed, and no recall was stale.
+
+| Limit | MB/s | Write gap, ms | p99 of the moving slots, ms | p99 and maximum of the other slots, ms |
+|---|---|---|---|---|
+| None | 128 | 42 | 16 | 57; 500 |
+| None | 108 | 152 | 76 | 89; 1,028 |
+| None | 125 | 88 | 48 | 94; 232 |
+| 64 MB/s | 58 | 62 | 19 | 21; 141 |
+
+**Wrong guess: nodes with CPUs of their own would be faster.** The rate is half of that of the later 400 MB moves above, and the gap does grow with the size at this load, unlike at 10,000 requests/s. Three of the four gaps miss the aim of 50 ms, and the other slots
+miss their limits even with the default rate. This run was not profiled. The gap covers the whole move and the purge, so it need not be the seal's. The candidates are the target's snapshots, which the copy's log triggers, and the source's purge.
+
 ## What stands in the way
 
 With two CPUs, one thread of the target's leader does everything: it reads the HTTP body, copies it, checksums it twice, appends it, sends it to each follower, and imports it. With apply threads, the compilers and the nodes compete for the 12 CPUs. In order:
 
-1. Compile the import before a node's first move, which would nearly double that one's rate.
+1. Find the stalls of the 2 GB run: time the seal, the snapshots and the purge separately. Then compile the import before a node's first move, which would nearly double that one's rate.
 2. Pass the body to the log without the copies, and prefetch and quantize the imported records in batches.
 3. Redirect once the target has answered the fence, instead of after `Release` has committed.
 4. Continue an attempt across a planned transfer of leadership, and end a move after several attempts whose seals timed out. It now retries until an operator aborts it.
