@@ -96,3 +96,21 @@ changes to replication, so no gain belongs to the loops alone.
 - The client loops cost 14 to 17 µs a request in these runs, and the engine's recalls are 8 to 10 of them, mostly cache misses. See [the cost of a recall](recall-cost.md).
 - At 900,000 requests/s, 20 client loops ran for 13.0 cores and waited for a CPU for 3.7, so the nodes now use their CPUs: 20.6 of 25. Only less CPU for each request raises the rate further.
 - The thresholds were not tuned.
+
+## Connections with single requests
+
+`many-clients` was slower than in 1da26b19, and faster with three loops than with five. Its four client loops were each about 57% busy, so none was packed. But a limit of 60% suits batches of 0.7 ms. A loop whose connections
+send one request of 30 µs at a time has short queues at 90%, and its requests then share the wake-ups. Such loops are now packed up to a sum of 100%, and spread from 90% (e682965b).
+
+Saturation, with the variants [alternating within a run](applying-beside-recalls.md#method):
+
+| Machine | Packed up to | Thousands/s | Nodes' µs |
+|---|---|---|---|
+| 12 shared vCPUs | 45%; **100%** | 99; 128 | 61; 51 |
+| 32 vCPUs | 45%; **100%**; 130% | 314; 316; 337 | 56; 54; 50 |
+| 32 vCPUs, a later build | **100%**; 150% | 337; 361 | 49; 45 |
+
+1da26b19 had 281,000 to 328,000 in earlier runs, not beside these. The higher limits win in this closed loop, but they saturate a loop until it spreads again. In an open loop that would build a queue every second (reasoned), so they were not taken.
+Spacing the write batches but not the rounds gave 336,000 against 316,000 in one run, and 354,000 against 361,000 in the other.
+
+**Twice the release is out of reach here:** the generator takes 20 µs a request, which is all of its seven CPUs at 350,000/s.

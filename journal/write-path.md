@@ -102,3 +102,23 @@ So neither the disk (1.2 GB/s, for all five nodes) nor the window is the limit. 
 - **The leader's thread** allows 440,000. Of its 2.5 µs on 12 cores, handing a result to the client's loop takes 0.5, the submission 0.5, accepting 0.4, and the copy with its checksum 0.3. Most of that
   is the first touch of an object that another core wrote. That is where a group would now pay: one array of results and one of commands for each batch, instead of objects.
 - **600,000 writes/s are 1.7 GB/s of WAL** for five nodes, which is more than this one disk takes.
+
+## A second attempt
+
+Three nodes on 12 of 32 AMD EPYC vCPUs of a busy machine, the leader alone on five, with 4,096 writes in flight. The variants [alternated within a run](applying-beside-recalls.md#method), and two runs of one variant differed by 15%.
+
+| Run | Variant | Writes/s | From submission to the engine until applied: p50, p99, ms |
+|---|---|---|---|
+| 1 | Two apply threads | 372,000 | 4.3, 26 |
+| | Three; four | 366,000; 351,000 | 2.7, 13; 2.2, 9.7 |
+| | Four, batches of 128, and 128 entries for each poll | 375,000 | 2.2, 16 |
+| 2 | Unchanged | 312,000 | 4.3, 43 |
+| | The replica's thread loads a batch's commands ahead | 327,000 | 5.4, 51 |
+| | That, and the committed entries' headers | 334,000 | 4.3, 32 |
+| | That, with three apply threads and batches of 128 | 318,000 | 3.4, 19 |
+
+**None was kept.** More apply threads halve that stage, and the writes then wait for the replica's thread instead: it is 70 to 80% busy at 2.1 µs a write, and sleeps fewer than 500 times a second. That allows 470,000 writes/s at most.
+
+One cause was found and removed (bf2e0d79). To return a result, that thread followed the request's session to its scheduler, and the client loop writes both objects for every request. That was 0.46 of 3.0 µs in the profile; its gain was not timed by itself.
+
+The leader needs 9.5 µs for a write: 3 in the client loops, 2.1 on the replica's thread, 3.2 to apply, and the rest to send, store and collect garbage. So 570,000 writes/s would take 5.4 of its five cores, and a group buffer alone would not reach that.
