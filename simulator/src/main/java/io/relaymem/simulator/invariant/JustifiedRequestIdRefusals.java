@@ -81,7 +81,8 @@ final class JustifiedRequestIdRefusals extends Invariant {
     private static boolean mayNeedMemory(WriteRequest request) {
         return Requests.parseUuid7Second(request).isEmpty()
                 || request.operations().stream()
-                        .anyMatch(operation ->
-                                operation instanceof Operation.Remember || operation instanceof Operation.Update);
+                        .anyMatch(operation -> operation instanceof Operation.Remember
+                                || operation instanceof Operation.Update
+                                || operation instanceof Operation.Refresh);
     }
 }

@@ -28,7 +28,11 @@ public record Memory(String id, long version, String text, Set<String> tags, Lis
     }
 
     Memory shiftExpiry(long offsetMs) {
-        return expiresAtMs == NO_EXPIRY ? this : new Memory(id, version, text, tags, vector, expiresAtMs + offsetMs);
+        return expiresAtMs == NO_EXPIRY ? this : withExpiry(expiresAtMs + offsetMs);
+    }
+
+    Memory withExpiry(long timeMs) {
+        return new Memory(id, version, text, tags, vector, timeMs);
     }
 
     public static String toText(byte[] bytes) {

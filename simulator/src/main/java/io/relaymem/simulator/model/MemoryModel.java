@@ -9,20 +9,20 @@ import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.WriteStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** A plain model of the memories, which keeps every state of every namespace. It shares no code with the engine. */
 public final class MemoryModel {
-    private static final Comparator<Memory> LIST_ORDER =
-            Comparator.comparingLong(Memory::version).reversed();
-
     /** The result of a write. For a failed condition, {@code count} is the index of the failing operation. */
     public record Result(WriteStatus status, int count) {}
 
@@ -31,6 +31,9 @@ public final class MemoryModel {
 
     /** The ids that each write forgot. It may have remembered them again, as new memories. */
     private final Map<Long, List<String>> forgottenIdsByIndex = new TreeMap<>();
+
+    /** The indexes of the refreshes of each pair of a namespace and an id. */
+    private final Map<List<String>, NavigableSet<Long>> refreshIndexes = new HashMap<>();
 
     /** The wall offset from each index on. */
     private final NavigableMap<Long, Long> wallOffsetsMs = new TreeMap<>(Map.of(0L, 0L));
@@ -59,6 +62,11 @@ public final class MemoryModel {
                             .filter(Operation.Forget.class::isInstance)
                             .map(operation -> Memory.toText(((Operation.Forget) operation).id()))
                             .toList());
+            for (Operation operation : request.operations()) {
+                if (operation instanceof Operation.Refresh refresh) {
+                    getRefreshIndexes(namespace, Memory.toText(refresh.id())).add(index);
+                }
+            }
         }
         return result;
     }
@@ -110,7 +118,7 @@ public final class MemoryModel {
         String name = Memory.toText(namespace);
         Map<String, List<Memory>> versionsById = new LinkedHashMap<>();
         getMemories(name, firstIndex).values().stream()
-                .sorted(LIST_ORDER)
+                .sorted(createListOrder(name, firstIndex))
                 .forEach(memory -> versionsById.put(memory.id(), new ArrayList<>(List.of(memory))));
         getStates(name).subMap(firstIndex, false, lastIndex, true).forEach((index, memories) -> {
             versionsById.keySet().retainAll(memories.keySet());
@@ -129,7 +137,7 @@ public final class MemoryModel {
                 Stream.ofNullable(memories.get(Memory.toText(get.id()))).toList();
             case RecallRequest.ListByTags list ->
                 selectTagged(memories, list.tags())
-                        .sorted(LIST_ORDER)
+                        .sorted(createListOrder(Memory.toText(list.namespace()), index))
                         .limit(list.limit())
                         .toList();
             case RecallRequest.Search search ->
@@ -140,6 +148,19 @@ public final class MemoryModel {
                         .toList();
             default -> throw new IllegalArgumentException(request.getClass() + " returns no memories");
         };
+    }
+
+    /** Starts with the memory that was last written or refreshed at or before {@code index}. */
+    private Comparator<Memory> createListOrder(String namespace, long index) {
+        return Comparator.<Memory>comparingLong(memory -> Math.max(
+                        memory.version(),
+                        Objects.requireNonNull(
+                                getRefreshIndexes(namespace, memory.id()).floor(index))))
+                .reversed();
+    }
+
+    private NavigableSet<Long> getRefreshIndexes(String namespace, String id) {
+        return refreshIndexes.computeIfAbsent(List.of(namespace, id), _ -> new TreeSet<>(Set.of(0L)));
     }
 
     /** Yields the memories in order of id, which a stable sort keeps among ties. */

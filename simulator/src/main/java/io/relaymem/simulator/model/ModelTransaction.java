@@ -18,7 +18,9 @@ record ModelTransaction(Map<String, Memory> memories, long index, long timestamp
             if (status != WriteStatus.OK) {
                 return new MemoryModel.Result(status, operationIndex);
             }
-            boolean isRemoval = !(operation instanceof Operation.Remember || operation instanceof Operation.Update);
+            boolean isRemoval = !(operation instanceof Operation.Remember
+                    || operation instanceof Operation.Update
+                    || operation instanceof Operation.Refresh);
             changedCount += isRemoval ? previousSize - memories.size() : 1;
         }
         return new MemoryModel.Result(WriteStatus.OK, changedCount);
@@ -28,7 +30,11 @@ record ModelTransaction(Map<String, Memory> memories, long index, long timestamp
         return switch (operation) {
             case Operation.Remember remember -> applyRemember(remember);
             case Operation.Update update -> applyUpdate(update);
-            case Operation.Refresh _ -> throw new IllegalArgumentException("the model has no refresh");
+            case Operation.Refresh(var id, long ttlMs, long ifVersion) -> {
+                Memory refreshed = memories.computeIfPresent(
+                        Memory.toText(id), (_, memory) -> memory.withExpiry(timestampMs + ttlMs));
+                yield refreshed == null ? WriteStatus.NOT_FOUND : compareVersion(refreshed, ifVersion);
+            }
             case Operation.Forget forget ->
                 compareVersion(memories.remove(Memory.toText(forget.id())), forget.ifVersion());
             case Operation.ForgetMatching(var filter) -> {

@@ -74,6 +74,10 @@ public final class RandomActivity {
         lateRetries = requestIdFaults::retryEarlierWrites;
     }
 
+    void enableRefreshes() {
+        workload.getRequests().enableRefreshes();
+    }
+
     /** Adds the {@link UpgradeFaults} to the faults that this run can draw. The run then ends with a finalization. */
     void enableUpgradeFaults() {
         upgradeFaults = new UpgradeFaults(script);

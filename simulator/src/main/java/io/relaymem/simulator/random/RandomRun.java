@@ -35,6 +35,9 @@ public final class RandomRun {
     /** Four of this many seeds have gray faults. */
     private static final int GRAY_SEED_INTERVAL = 37;
 
+    /** Five of this many seeds send refreshes, if they start at the newest cluster version. */
+    private static final int REFRESH_SEED_INTERVAL = 41;
+
     /** What a run did. {@code failure} is null if it passed. */
     public record Result(
             long seed,
@@ -148,6 +151,10 @@ public final class RandomRun {
         }
         if (Math.floorMod(seed, GRAY_SEED_INTERVAL) < 4) {
             activity.enableGrayFaults();
+        }
+        if (Math.floorMod(seed, REFRESH_SEED_INTERVAL) < 5
+                && script.getCluster().getSettings().initialVersion() == NodeVersions.NEWEST_VERSION) {
+            activity.enableRefreshes();
         }
         if (Math.floorMod(seed, 3) == 1) {
             activity.enableRequestIdFaults(seed);

@@ -28,6 +28,7 @@ final class RequestGenerator {
     private final List<WriteRequest> earlierWrites = new ArrayList<>();
     private UnaryOperator<String> requestIdMapper = UnaryOperator.identity();
     private int operationCount;
+    private boolean hasRefreshes;
 
     RequestGenerator(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -39,6 +40,11 @@ final class RequestGenerator {
     /** Sets the function that may replace the UUIDv7 of each new write. */
     void setRequestIdMapper(UnaryOperator<String> mapper) {
         requestIdMapper = mapper;
+    }
+
+    /** Makes a third of the operations refreshes, which need cluster version 2. */
+    void enableRefreshes() {
+        hasRefreshes = true;
     }
 
     /** Returns a new write, a late repeat of an earlier one, or other content under an earlier request id. */
@@ -90,9 +96,10 @@ final class RequestGenerator {
                 random.drawEvent(ttlRate) ? random.drawChoice(10, 200, 1_000) + operationCount % 8L : Operation.NO_TTL;
         long ifVersion = random.drawEvent(850) ? Operation.ANY_VERSION : random.nextInt(2) * drawRecentIndex();
         float[] vector = random.nextBoolean() ? drawVector() : null;
-        return switch (random.nextInt(6)) {
+        return switch (random.nextInt(hasRefreshes ? 9 : 6)) {
             case 0 -> new Operation.Forget(drawId(), ifVersion);
             case 1 -> new Operation.Update(drawId(), text, null, vector, null, ttlMs, ifVersion);
+            case 6, 7, 8 -> new Operation.Refresh(drawId(), random.drawChoice(10, 200, 1_000, 60_000), ifVersion);
             default ->
                 new Operation.Remember(drawId(), text, random.drawElement(TAG_SETS), vector, null, ttlMs, ifVersion);
         };
