@@ -130,3 +130,11 @@
     - in: consensus.read.RoundPolicy
       from: "return state.isBusy() ?"
       to: "return false ?"
+
+- name: rounds_ignore_the_queueing_delay
+  rule: Saturated nodes start fewer rounds, and ask only a majority
+  test: scenario.BarrierRoundsTest#nodesWithAQueueingDelaySendFewerBarrierMessages
+  edits:
+    - in: consensus.read.RoundPolicy
+      from: "roundTrips.getMajorityNanos() - roundTrips.getMinMajorityNanos()"
+      to: "0"

@@ -23,6 +23,9 @@ final class RoundPolicy {
     /** With this many recalls, asking all nodes adds at most one message for each. */
     private static final int MIN_BROADCAST_READ_COUNT = 4;
 
+    /** Above this queueing delay the nodes are saturated, and further messages only lengthen it. See journal/fleet-in-three-zones.md. */
+    private static final long MAX_UNSATURATED_QUEUEING_NANOS = 1_000_000;
+
     private static final long MIN_TIMEOUT_MARGIN_NANOS = 1_000_000;
 
     /** The margin if the round trip exceeds {@link #MIN_TIMEOUT_MARGIN_NANOS}, because the second request takes as long again. */
@@ -66,13 +69,14 @@ final class RoundPolicy {
     /** Returns the nanoseconds until a round may start although another is in flight. */
     long getOverlapDelayNanos(long nowNanos) {
         long intervalNanos = Math.max(MIN_INTERVAL_NANOS, roundTrips.getMinMajorityNanos() / ROUNDS_PER_ROUND_TRIP);
-        return Math.max(0, lastStartNanos + intervalNanos - nowNanos);
+        return Math.max(0, lastStartNanos + Math.max(intervalNanos, getQueueingNanos()) - nowNanos);
     }
 
     /** Returns the mask of the nodes to ask first. The leader's reply spares a recall the wait for a commit. */
     int selectNodes(int readCount) {
-        if ((readCount >= MIN_BROADCAST_READ_COUNT && !state.isBusy())
-                || roundTrips.getMinMajorityNanos() > MAX_FAST_ROUND_TRIP_NANOS) {
+        boolean prefersAllNodes = (readCount >= MIN_BROADCAST_READ_COUNT && !state.isBusy())
+                || roundTrips.getMinMajorityNanos() > MAX_FAST_ROUND_TRIP_NANOS;
+        if (prefersAllNodes && getQueueingNanos() <= MAX_UNSATURATED_QUEUEING_NANOS) {
             return ALL_NODES;
         }
         return fastestNodeMask | (1 << state.getLayer(state.getEnd().layer()).getLeaderId());
@@ -106,5 +110,9 @@ final class RoundPolicy {
         }
         // If all have replied without a barrier, one was discarded, and the others are asked at once.
         return timeoutNanos == Long.MAX_VALUE ? 0 : Math.min(timeoutNanos, heartbeatNanos);
+    }
+
+    private long getQueueingNanos() {
+        return roundTrips.getMajorityNanos() - roundTrips.getMinMajorityNanos();
     }
 }

@@ -100,6 +100,18 @@ class BarrierRoundsTest extends Scenario {
     }
 
     @Test
+    void nodesWithAQueueingDelaySendFewerBarrierMessages() {
+        script.enterRaftPhase(A);
+        long saturationNanos = script.getCluster().getEvents().getNowNanos() + 2_800 * MILLISECOND;
+        OpenLoopLoad load = new OpenLoopLoad(
+                script, _ -> script.getCluster().getEvents().getNowNanos() < saturationNanos ? 0 : 3 * MILLISECOND);
+
+        load.runRequests(A, 50_000, 3_000);
+
+        assertThat((double) load.barrierMessageCount / load.recallNanos.size()).isLessThan(0.5);
+    }
+
+    @Test
     void sequentialRecallsDoNotWaitForTheInterval() {
         script.enterRaftPhase(A);
 
