@@ -78,7 +78,7 @@ an exclusion, a commit on a chosen group, two disks of that group from just befo
 | An excluded node counts in a barrier | none | none |
 | R before its exclusion commits | not run | none |
 
-The last three rest on their scenarios and on the argument. With episodes, the seeds 1 to 1,000 and 100,001 to 120,000 passed, with about 13,000 rejoins beside two current nodes.
+The last three rest on their scenarios and on the argument. With episodes, the seeds 1 to 1,000 and 100,001 to 120,000 passed, with about 13,000 rejoins beside two current nodes. After the correction below, 200,001 to 206,000 passed.
 
 **A bug that the liveness check found,** in 5 of 10,000 seeds: the leader measured silence by the time that it resets when a node takes a new generation. So every rejoin looked like silence since the election, and a leader could end the
 recovery quorum just when it needed it. It now keeps a second time. It also measures against its last contact with a quorum, not its clock, so that a leader that is cut off or paused excludes nobody.
