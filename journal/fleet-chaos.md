@@ -37,9 +37,10 @@ All shared 20 of 32 AMD EPYC vCPUs with other work, at the lowest priority and a
 | A higher bound in the test, or a share of late replies | Weaker on an idle machine too. |
 | Exempt the time in which the node's event loop does not answer a ping | That also exempts a loop that blocks, which is the bug to find. |
 | CPUs of its own | The suite has none to spare. |
-| **Subtract the time that a thread of the node was runnable without a CPU** | Built, from the kernel's `schedstat`. A node that computes, blocks or misses a timer gains nothing, so on an idle machine the bound is as before. |
+| **Subtract the time that a thread of the node was runnable without a CPU** | Built in ff544876, from the kernel's `schedstat`. A node that computes, blocks or misses a timer gains nothing, so on an idle machine the bound is as before. |
 
 On a saturated machine it is looser: the wait of any thread but a compiler's counts, at any time during the request. Time that a hypervisor steals does not count.
+A node that overloads its own CPUs would pass, so **it was removed again**, and the test still depends on scheduling.
 
 ## What remains
 

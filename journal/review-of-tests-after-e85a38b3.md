@@ -15,7 +15,7 @@ It also read the fingerprints on disk (e6e91b77) and the TTL refresh (c0fe9e1c) 
 
 | Check | What is lost | Why it stays |
 |---|---|---|
-| `AnswerBoundCheck`, so also `ChaosCommandTest` (ff544876) | The 2 s bound subtracts the longest run-queue wait of any thread of the node but a compiler's. That includes waits for the node's **own** threads, and those of a thread that serves no request. A node that overloads its CPUs can therefore pass. | The old form failed whenever [other programs took the CPUs](fleet-chaos.md#the-2-s-bound). The report counts the replies that only this excuses: on an idle machine, expect 0. |
+| `AnswerBoundCheck`, so also `ChaosCommandTest` (ff544876) | The 2 s bound subtracts the longest run-queue wait of any thread of the node but a compiler's. That includes waits for the node's **own** threads, and those of a thread that serves no request. A node that overloads its CPUs can therefore pass. | The old form failed whenever [other programs took the CPUs](fleet-chaos.md#the-2-s-bound). The subtraction was removed after this review. |
 | `OutdatedClientTest` | It asked once whether a connected client is listed, and now polls. A listing that misses a client only sometimes passes. | The released Python client has no connection between two attempts. |
 | `LivenessCheck` | During an exclusion, a majority of current voters no longer has to serve, unless it holds all included voters but one. | That is the protocol's new quorum. Without an exclusion the check is unchanged. |
 | The other 28 classes with `@ShortWarmup` (48a99f67) | Their nodes run one pipeline of the request warm-up, and neither the engine's nor the initialization of all classes. So the full one no longer runs with their TLS, restores and old data. | No assertion or timeout changed, and all other classes with real nodes still run it. |

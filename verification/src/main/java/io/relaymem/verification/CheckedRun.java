@@ -11,7 +11,6 @@ import io.relaymem.verification.history.Event;
 import io.relaymem.verification.history.EventKind;
 import io.relaymem.verification.history.HistoryClock;
 import io.relaymem.verification.history.HistoryWriter;
-import io.relaymem.verification.workload.SchedulerMonitor;
 import io.relaymem.verification.workload.Workload;
 import io.relaymem.verification.workload.WorkloadCounters;
 import io.relaymem.verification.workload.WorkloadOptions;
@@ -71,11 +70,6 @@ public final class CheckedRun implements AutoCloseable {
 
     public void recordEvent(EventKind kind, int nodeId) {
         recordEvent(kind, List.of(nodeId), "");
-    }
-
-    /** Records when the nodes get no CPU, until the result is closed. */
-    SchedulerMonitor monitorScheduler() {
-        return new SchedulerMonitor(cluster::getNodes, history::append);
     }
 
     public void recordResult(ActionResult result) {

@@ -138,8 +138,7 @@ public final class ScenarioRunner {
     }
 
     private void recordScenario(LocalCluster cluster, WorkloadOptions load, Scenario scenario) {
-        try (CheckedRun run = CheckedRun.start(cluster, load, getHistoryFile());
-                var _ = run.monitorScheduler()) {
+        try (CheckedRun run = CheckedRun.start(cluster, load, getHistoryFile())) {
             scenario.runUnderLoad(cluster, run);
             progress.accept("Resolving unknown outcomes, reading everything back from every node, comparing digests");
             run.completeHistory();

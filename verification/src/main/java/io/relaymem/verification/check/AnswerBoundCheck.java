@@ -1,8 +1,5 @@
 package io.relaymem.verification.check;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import io.relaymem.verification.history.Attempt;
 import io.relaymem.verification.history.Reply;
 import io.relaymem.verification.model.ClusterHistory;
@@ -15,7 +12,7 @@ final class AnswerBoundCheck extends PromiseCheck {
 
     private final LongAdder timedAttempts = requireEvidence("requests timed");
     private final LongAdder exemptAttempts = declareEvidence("exempt because their node was killed, stopped or paused");
-    private final LongAdder stalledAttempts = declareEvidence("late only because the recorder or the node got no CPU");
+    private final LongAdder stalledAttempts = declareEvidence("late only by a stall of the recorder");
 
     AnswerBoundCheck(ClusterHistory cluster) {
         super(Promise.ANSWER_BOUND, cluster);
@@ -47,15 +44,10 @@ final class AnswerBoundCheck extends PromiseCheck {
         }
     }
 
-    /** Stalls that overlap count once. */
     private long sumStallMicros(Attempt attempt) {
-        RangeSet<Long> stalls = TreeRangeSet.create();
-        cluster.stalls().forEach(stall -> stalls.add(Range.closedOpen(stall.start(), stall.end())));
-        cluster.nodeStalls().stream()
-                .filter(stall -> stall.node() == attempt.node())
-                .forEach(stall -> stalls.add(Range.closedOpen(stall.start(), stall.end())));
-        return stalls.subRangeSet(Range.closedOpen(attempt.start(), attempt.end())).asRanges().stream()
-                .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
+        return cluster.stalls().stream()
+                .mapToLong(stall ->
+                        Math.max(0, Math.min(stall.end(), attempt.end()) - Math.max(stall.start(), attempt.start())))
                 .sum();
     }
 }

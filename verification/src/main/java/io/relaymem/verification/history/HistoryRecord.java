@@ -11,7 +11,6 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(value = ViewSample.class, name = "view"),
     @JsonSubTypes.Type(value = Event.class, name = "event"),
     @JsonSubTypes.Type(value = RecorderStall.class, name = "stall"),
-    @JsonSubTypes.Type(value = NodeStall.class, name = "node-stall"),
     @JsonSubTypes.Type(value = ActionResult.FleetStart.class, name = "fleet"),
     @JsonSubTypes.Type(value = ActionResult.FleetChange.class, name = "fleet-change"),
     @JsonSubTypes.Type(value = DigestSample.class, name = "digests"),
@@ -25,4 +24,4 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(value = ActionResult.BackgroundLoad.class, name = "background")
 })
 public sealed interface HistoryRecord
-        permits Attempt, WriteIntent, ViewSample, Event, RecorderStall, NodeStall, DigestSample, ActionResult {}
+        permits Attempt, WriteIntent, ViewSample, Event, RecorderStall, DigestSample, ActionResult {}

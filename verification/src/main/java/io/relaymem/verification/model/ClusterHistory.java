@@ -5,7 +5,6 @@ import io.relaymem.verification.history.Attempt;
 import io.relaymem.verification.history.DigestSample;
 import io.relaymem.verification.history.Event;
 import io.relaymem.verification.history.HistoryRecord;
-import io.relaymem.verification.history.NodeStall;
 import io.relaymem.verification.history.Query;
 import io.relaymem.verification.history.RecallCall;
 import io.relaymem.verification.history.RecorderStall;
@@ -25,7 +24,6 @@ public record ClusterHistory(
         ViewTimeline views,
         FaultIntervals faults,
         List<RecorderStall> stalls,
-        List<NodeStall> nodeStalls,
         List<DigestSample> digests,
         List<Listing> listings,
         Set<String> writtenNamespaces,
@@ -54,7 +52,6 @@ public record ClusterHistory(
         private final List<ViewSample> samples = new ArrayList<>();
         private final List<Event> events = new ArrayList<>();
         private final List<RecorderStall> stalls = new ArrayList<>();
-        private final List<NodeStall> nodeStalls = new ArrayList<>();
         private final List<DigestSample> digests = new ArrayList<>();
         private final List<Listing> listings = new ArrayList<>();
         private final Set<String> writtenNamespaces = new HashSet<>();
@@ -68,7 +65,6 @@ public record ClusterHistory(
                 case ViewSample sample -> samples.add(sample);
                 case Event event -> events.add(event);
                 case RecorderStall stall -> stalls.add(stall);
-                case NodeStall stall -> nodeStalls.add(stall);
                 case DigestSample digest -> digests.add(digest);
                 case WriteIntent _ -> {}
             }
@@ -94,7 +90,6 @@ public record ClusterHistory(
                     new ViewTimeline(samples, faults),
                     faults,
                     stalls,
-                    nodeStalls,
                     digests,
                     listings,
                     writtenNamespaces,

@@ -140,21 +140,6 @@ class ClusterPromisesTest extends CheckerTestBase {
     }
 
     @Test
-    void onlyTheTimeThatItsOwnNodeWaitedForACpuExcusesALateReply() {
-        history.useLatencyMs(2100);
-        history.addNodeStall(1, 200);
-        history.addAttempt(WRITE, NO_QUORUM);
-        assertViolationCount(Promise.ANSWER_BOUND, 0);
-        history.addNodeStall(2, 200);
-        history.addAttempt(WRITE, NO_QUORUM);
-        assertViolationCount(Promise.ANSWER_BOUND, 1);
-        history.addNodeStall(1, 80);
-        history.addStall(80);
-        history.addAttempt(WRITE, NO_QUORUM);
-        assertViolationCount(Promise.ANSWER_BOUND, 2);
-    }
-
-    @Test
     void onlyAFleetRedirectsToAnotherCluster() {
         history.addAttempt(WRITE, new Reply.Redirected(Reply.Redirected.OTHER_CLUSTER));
         assertViolationCount(Promise.ANSWER_BOUND, 1);

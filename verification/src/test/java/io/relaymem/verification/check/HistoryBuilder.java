@@ -10,7 +10,6 @@ import io.relaymem.verification.history.EventKind;
 import io.relaymem.verification.history.HistoryRecord;
 import io.relaymem.verification.history.HistoryWriter;
 import io.relaymem.verification.history.Mutation;
-import io.relaymem.verification.history.NodeStall;
 import io.relaymem.verification.history.ObservedMemory;
 import io.relaymem.verification.history.Protocol;
 import io.relaymem.verification.history.Query;
@@ -114,11 +113,6 @@ final class HistoryBuilder {
     /** Adds a stall of the recorder that starts with the next step. */
     void addStall(long durationMs) {
         records.add(new RecorderStall(time, time + durationMs * 1000));
-    }
-
-    /** Like {@link #addStall}, for a node. */
-    void addNodeStall(int nodeId, long durationMs) {
-        records.add(new NodeStall(nodeId, time, time + durationMs * 1000));
     }
 
     /** Returns the time at which the next step starts. */
