@@ -278,3 +278,11 @@
     - in: engine.move.MoveRules
       from: "if (!usedSlots.isEmpty()) {"
       to: "if (false) {"
+
+- name: listing_before_the_release_is_applied
+  rule: A listing is refused at every index at which a slot is sealed
+  test: scenario.SlotMoveTest#followerThatHasSubmittedButNotAppliedTheReleaseAnswersNoListing
+  edits:
+    - in: engine.move.MoveRules
+      from: "changeOwnership(record.move().slots(), entry -> entry.withOwner(target)"
+      to: "changeEntries(record.move().slots(), entry -> entry.withOwner(target)"

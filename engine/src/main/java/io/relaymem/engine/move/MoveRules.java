@@ -213,7 +213,7 @@ public final class MoveRules {
         }
         OwnerHint target = new OwnerHint(record.move().target(), record.move().version());
         outgoing = null;
-        changeEntries(record.move().slots(), entry -> entry.withOwner(target).beginPurge(position.index()));
+        changeOwnership(record.move().slots(), entry -> entry.withOwner(target).beginPurge(position.index()));
         return MoveStatus.OK;
     }
 

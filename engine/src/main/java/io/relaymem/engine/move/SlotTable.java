@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A cluster's replicated record of its slots and moves, as of the last <em>submitted</em> entry. An instance is immutable. Until
  * the cluster first takes part in a move, the table is {@link #UNINITIALIZED}, and the node's configuration decides instead.
  *
- * @param ownershipIndex the index of the last entry that added or removed an owned slot
+ * @param ownershipIndex the index of the last entry that added or removed an owned or sealed slot
  * @param sourceKeys the clusters that may send moves
  * @param lastFailure why the last outgoing move ended without its fence, or an empty text
  * @param isRetired whether the cluster accepts no move any more, so that its files can be deleted

@@ -4,6 +4,7 @@ import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static io.relaymem.simulator.scenario.MoveScript.NAMESPACE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
@@ -13,6 +14,8 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.MemoryEngine;
+import io.relaymem.engine.MemoryView;
+import io.relaymem.engine.RecallSink;
 import io.relaymem.engine.SlotReader;
 import io.relaymem.engine.WriteCodec;
 import io.relaymem.engine.WriteStatus;
@@ -116,6 +119,47 @@ class SlotMoveTest {
                                     script.recall(script.target, 2, LISTING).getOutcome())
                             .namespaces())
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void followerThatHasSubmittedButNotAppliedTheReleaseAnswersNoListing() {
+        try (MoveScript script = new MoveScript(
+                ClusterSettings.DEFAULT,
+                MoveLimits.DEFAULT,
+                1,
+                cluster -> cluster.enableApplyThreads(new SeededRandom(1)),
+                _ -> {})) {
+            script.commitRemember(script.source, "a");
+            MemoryEngine engine = script.source.script().getNode(2).getEngine();
+            script.startMove(script.source, script.target);
+            script.waitForState(script.source, SlotState.SEALED);
+            long sealIndex = script.getTable(script.source).ownershipIndex();
+            script.fleet.runUntil("node 2 has applied the seal", () -> engine.getAppliedIndex() >= sealIndex);
+            script.source.script().getNode(2).setApplyingStalled(true);
+            script.fleet.runUntil(
+                    "node 2 has submitted the release",
+                    () -> engine.getSlotTable().outgoing() == null);
+            assertThat(engine.getAppliedIndex()).isEqualTo(sealIndex);
+            RecallRequest listing = Requests.createNamespaceListing(sealIndex);
+
+            RecallSink sink = new RecallSink() {
+                @Override
+                public void onHeader(long index, byte[] cursor, int memoryCount) {}
+
+                @Override
+                public void onMemory(MemoryView memory) {}
+
+                @Override
+                public void onNamespaces(long index, byte[] cursor, List<byte[]> names) {}
+            };
+
+            // Executes a listing that the replica allowed before it submitted the release.
+            assertThatThrownBy(() -> engine.recall(listing, sink)).hasMessageContaining("slots are changing");
+
+            script.source.script().getNode(2).setApplyingStalled(false);
+            script.waitUntilSettled();
+            assertThat(script.recall(script.source, 2, listing).isServed()).isTrue();
         }
     }
 
