@@ -3,6 +3,8 @@ package io.relaymem.simulator.random;
 import static io.relaymem.consensus.view.NodeVersions.FIRST_VERSION;
 import static io.relaymem.consensus.view.NodeVersions.NEWEST_VERSION;
 
+import io.relaymem.consensus.port.ReplicaListener;
+import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.script.LivenessCheck;
@@ -26,13 +28,22 @@ final class UpgradeFaults {
         node.callReplica(replica -> replica.finalizeUpgrade(outcome -> node.reportAction("finalization: " + outcome)));
     }
 
-    /** An earlier build stays only while no disk is marked. A stopped node's disk may be. */
+    /** An earlier build stays only while no disk is marked. A stopped node's disk may be, and a paused node may have a finalization in its input queue. */
     void upgradeSeparatedNodes() {
         if (cluster.getMachines().stream()
                 .anyMatch(node ->
                         !node.isRunning() || node.getState().getHardState().diskVersion() > FIRST_VERSION)) {
             upgradeNodes();
+            return;
         }
+        cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onReplicaEvent(SimulatedNode node, ReplicaListener.Event event, String detail) {
+                if (event == ReplicaListener.Event.DISK_MARKED) {
+                    cluster.getEvents().scheduleEvent(0, UpgradeFaults.this::upgradeNodes);
+                }
+            }
+        });
     }
 
     /** Requires that a cluster without faults reaches the newest version. */
