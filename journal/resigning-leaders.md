@@ -121,6 +121,10 @@ The needless transfer was a tie: the leader was starved, and the followers conte
 On 80 machines with one vCPU each, about 90% busy with 20% steal time, 16 clusters had 22 resignations in 6 minutes, 17 of them in the first minute of a bulk load, and no failed request. That is no cycle, but they gained nothing. Probably the
 steal time kept a saturated process below 70% of its CPU, while its replica thread waited for its other threads. Waits now count only below 50%. That was not run on those machines again.
 
+**`frequent_pauses` (4b288c04) was removed again.** On [400 machines](fleet-in-three-zones.md) with 9% steal time, it caused 804 resignations in 80 clusters within 11 minutes, against 29 for starvation. The estimate above assumed equal and
+independent pauses on all nodes. Probably they come in bursts and follow the load, so that a follower looks undisturbed until it leads. The holdoff halves whenever the leader is unimpaired for a while, so it never grew far.
+A leader that is stopped for 20 of every 100 ms therefore stays again.
+
 ## What stands in the way
 
 - One bit cannot say "less starved". With 16 busy loops on the leader's CPU and merely contended followers, the leader stayed.

@@ -32,9 +32,6 @@ public record Envelope(
     /** The sender's process is about to stop for a full garbage collection, so its followers use their longest timeout. */
     public static final int PAUSING = 4;
 
-    /** The sender's host has seen no recent pause of its process that would delay a write. */
-    public static final int UNDISTURBED = 8;
-
     /** The sender loads a snapshot, or has recently stored a chunk of one. */
     public static final int DOWNLOADING = 16;
 

@@ -47,8 +47,7 @@ public final class ProgressReports {
                         report.appliedIndex(),
                         committedCount - report.historyIndex() + report.pendingEntryCount(),
                         upgrade.getVersions(nodeId),
-                        peers.hasHint(nodeId, Envelope.IMPAIRED),
-                        peers.hasHint(nodeId, Envelope.UNDISTURBED)));
+                        peers.hasHint(nodeId, Envelope.IMPAIRED)));
             }
         }
         long logBytes = 0;

@@ -42,6 +42,5 @@ public record ReplicaProgress(
             long appliedIndex,
             long lagEntries,
             NodeVersions versions,
-            boolean impaired,
-            boolean undisturbed) {}
+            boolean impaired) {}
 }

@@ -18,19 +18,15 @@ import org.jspecify.annotations.Nullable;
  * a descheduled virtual CPU. They miss other processes on the same CPU, because the kernel prefers a thread that mostly sleeps.
  */
 final class CpuSampler {
-    private static final long SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** A shorter delay is an ordinary time slice of another thread. */
     private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
-    /** A pause of 15 ms has this lateness in half of the cases, because it starts during a sleep. */
-    private static final long LONG_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private volatile @Nullable Path statisticsFile;
     private long pausedNanos;
-    private long longPauseCount;
 
     /** Makes the samples describe the calling thread. Without Linux's scheduler statistics, its waits count as 0. */
     void observeCurrentThread() {
@@ -46,18 +42,15 @@ final class CpuSampler {
         long startNanos = MonotonicClock.getNanos();
         long collectionNanos = readCollectionNanos();
         long lateNanos = 0;
-        long maxLateNanos = 0;
         for (long nowNanos = startNanos; nowNanos - startNanos < durationNanos; ) {
             long dueNanos = nowNanos + SLEEP_NANOS;
             LockSupport.parkNanos(SLEEP_NANOS);
             nowNanos = MonotonicClock.getNanos();
             lateNanos += nowNanos - dueNanos >= MIN_PAUSE_NANOS ? nowNanos - dueNanos : 0;
-            maxLateNanos = Math.max(maxLateNanos, nowNanos - dueNanos);
         }
         // Clients cause the collections, and would cause them on the next leader too.
         long collectedNanos = readCollectionNanos() - collectionNanos;
         pausedNanos += Math.max(0, lateNanos - collectedNanos);
-        longPauseCount += maxLateNanos - collectedNanos >= LONG_PAUSE_NANOS ? 1 : 0;
     }
 
     CpuSample takeSample() {
@@ -65,7 +58,6 @@ final class CpuSampler {
         return new CpuSample(
                 MonotonicClock.getNanos(),
                 pausedNanos,
-                longPauseCount,
                 system.getProcessCpuTime(),
                 Long.parseLong(fields.get(1)),
                 Long.parseLong(fields.get(2)));

@@ -24,14 +24,6 @@ final class CpuStarvationDetector {
     /** A node is also contended if half of this many latest windows were. */
     private static final int RECENT_WINDOW_COUNT = 10;
 
-    /** Five seconds. */
-    private static final int HISTORY_WINDOW_COUNT = 25;
-
-    /** Long pauses in this many windows of the history delay about 5% of the writes. */
-    private static final int INTERRUPTED_WINDOW_COUNT = 9;
-
-    private static final int CONSECUTIVE_INTERRUPTED_WINDOW_COUNT = 6;
-
     private static final double STARVED_PAUSE_SHARE = 0.2;
     private static final double STARVED_WAIT_SHARE = 0.5;
     private static final long STARVED_MEAN_WAIT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -48,12 +40,9 @@ final class CpuStarvationDetector {
     private @Nullable CpuSample windowStart;
     private final WindowRun starvedRun = new WindowRun();
     private final WindowRun contendedRun = new WindowRun();
-    private boolean wasSaturated;
 
-    // These have a bit for each window of the history, the latest one lowest.
+    /** Has a bit for each recent window, the latest one lowest. */
     private int contendedWindowMask;
-    private int interruptedWindowMask;
-    private int unmeasuredWindowMask = 1;
 
     CpuStarvationDetector(int processorCount) {
         this.processorCount = processorCount;
@@ -68,10 +57,8 @@ final class CpuStarvationDetector {
             windowStart = sample;
             starvedRun.addWindow(isStarvedWindow(window), window);
             contendedRun.addWindow(isContendedWindow(window), window);
-            contendedWindowMask = appendWindow(contendedWindowMask, isContendedWindow(window));
-            interruptedWindowMask = appendWindow(interruptedWindowMask, window.longPauseCount() > 0);
-            unmeasuredWindowMask = appendWindow(unmeasuredWindowMask, false);
-            wasSaturated = isSaturated(window);
+            contendedWindowMask =
+                    (contendedWindowMask << 1 | (isContendedWindow(window) ? 1 : 0)) % (1 << RECENT_WINDOW_COUNT);
         }
     }
 
@@ -83,33 +70,7 @@ final class CpuStarvationDetector {
     /** Returns whether this node would be no better a leader than a starved one. */
     boolean isContended() {
         return contendedRun.reaches(MIN_CONTENDED_WINDOW_COUNT, CONTENDED_NANOS)
-                || 2 * countLatestWindows(contendedWindowMask, RECENT_WINDOW_COUNT) >= RECENT_WINDOW_COUNT;
-    }
-
-    /** Returns whether a leader that is not starved should still resign in favour of an {@link #isUndisturbed undisturbed} node. */
-    boolean isOftenPaused() {
-        return !wasSaturated
-                && (interruptedWindowMask & 1) != 0
-                && (countLatestWindows(interruptedWindowMask, CONSECUTIVE_INTERRUPTED_WINDOW_COUNT)
-                                == CONSECUTIVE_INTERRUPTED_WINDOW_COUNT
-                        || Integer.bitCount(interruptedWindowMask) >= INTERRUPTED_WINDOW_COUNT);
-    }
-
-    /** Records that the process has slept without measuring its pauses, so that it does not count as undisturbed. */
-    void recordUnmeasuredInterval() {
-        unmeasuredWindowMask |= 1;
-    }
-
-    boolean isUndisturbed() {
-        return unmeasuredWindowMask == 0 && Integer.bitCount(interruptedWindowMask) <= 1;
-    }
-
-    private static int appendWindow(int mask, boolean isSet) {
-        return (mask << 1 | (isSet ? 1 : 0)) % (1 << HISTORY_WINDOW_COUNT);
-    }
-
-    private static int countLatestWindows(int mask, int windowCount) {
-        return Integer.bitCount(mask % (1 << windowCount));
+                || 2 * Integer.bitCount(contendedWindowMask) >= RECENT_WINDOW_COUNT;
     }
 
     private boolean isSaturated(CpuSample window) {

@@ -118,16 +118,12 @@ public final class HealthMonitor {
         }
         isIdle = Math.min(nowNanos - lastRequestNanos, nowNanos - appliedNanos) > IDLE_DELAY_NANOS;
         cpu.addSample(sample);
-        if (isIdle) {
-            cpu.recordUnmeasuredInterval();
-        }
         packets.addSamples(readPeerStatistics());
         probeClients(clients.pollAction(lastRequestNanos, nowNanos));
 
         updateImpairments(progress.peers().size(), nowNanos);
         boolean isReported = cpu.isContended() || nowNanos - reportedUntilNanos < 0;
         replica.setHint(Envelope.IMPAIRED, isReported);
-        replica.setHint(Envelope.UNDISTURBED, cpu.isUndisturbed());
         resignIfImpaired(progress, isReported, nowNanos);
     }
 
@@ -135,8 +131,6 @@ public final class HealthMonitor {
         Set<Impairment> found = EnumSet.noneOf(Impairment.class);
         if (cpu.isStarved()) {
             found.add(Impairment.CPU_STARVATION);
-        } else if (cpu.isOftenPaused()) {
-            found.add(Impairment.FREQUENT_PAUSES);
         }
         if (packets.isLosingPackets(peerCount)) {
             found.add(Impairment.PACKET_LOSS);
@@ -175,14 +169,11 @@ public final class HealthMonitor {
     private Optional<ReplicaProgress.Peer> findSuccessor(ClusterView view, ReplicaProgress progress) {
         // A slow leader is better than one that serves nobody.
         boolean acceptsImpaired = impairments.contains(Impairment.UNREACHABLE_FROM_CLIENTS);
-        boolean needsUndisturbed = impairments.equals(Set.of(Impairment.FREQUENT_PAUSES));
         int excludedMask =
                 view.unavailableNodeMask() | replica.getZoneStore().getZones().computeDrainedNodeMask();
         return progress.peers().stream()
                 .filter(peer -> (acceptsImpaired || !peer.impaired()) && (excludedMask & (1 << peer.nodeId())) == 0)
-                .filter(peer -> peer.undisturbed() || !needsUndisturbed)
                 .min(Comparator.comparing(ReplicaProgress.Peer::impaired)
-                        .thenComparing(peer -> !peer.undisturbed())
                         .thenComparingLong(ReplicaProgress.Peer::lagEntries));
     }
 

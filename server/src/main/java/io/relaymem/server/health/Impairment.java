@@ -3,7 +3,6 @@ package io.relaymem.server.health;
 /** A fault of this node's machine or network that makes it a bad leader, although its peers still hear it. */
 public enum Impairment {
     CPU_STARVATION,
-    FREQUENT_PAUSES,
     PACKET_LOSS,
     UNREACHABLE_FROM_CLIENTS
 }

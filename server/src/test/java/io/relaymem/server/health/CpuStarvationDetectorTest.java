@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CpuStarvationDetectorTest {
     private final CpuStarvationDetector detector = new CpuStarvationDetector(/* processorCount= */ 4);
-    private CpuSample total = new CpuSample(0, 0, 0, 0, 0, 0);
+    private CpuSample total = new CpuSample(0, 0, 0, 0, 0);
 
     /** The columns are milliseconds and wake-ups in each 100 ms. */
     @ParameterizedTest(name = "{0}")
@@ -49,37 +49,13 @@ class CpuStarvationDetectorTest {
 
     /** A pause of {@code pausedMs} falls into one of every {@code period} intervals of 100 ms. */
     @ParameterizedTest
-    @CsvSource({
-        "15, 1, 30, true, false",
-        "40, 5, 30, true, false",
-        "40, 20, 30, false, false",
-        "40, 60, 30, false, true",
-        "6, 1, 30, false, true",
-        "15, 1, 390, false, false"
-    })
-    void frequentPausesBelowStarvationAreReported(
-            long pausedMs, int period, long processMs, boolean isOftenPaused, boolean isUndisturbed) {
+    @CsvSource({"15, 1, 30", "40, 5, 30", "40, 20, 30", "40, 60, 30", "6, 1, 30", "15, 1, 390"})
+    void frequentShortPausesAreNoStarvation(long pausedMs, int period, long processMs) {
         for (int count = 0; count <= 120; count++) {
             addInterval(100, count % period == 0 ? pausedMs : 0, processMs, 1, 300);
         }
 
         assertThat(detector.isStarved()).isFalse();
-        assertThat(detector.isOftenPaused()).isEqualTo(isOftenPaused);
-        assertThat(detector.isUndisturbed()).isEqualTo(isUndisturbed);
-    }
-
-    @Test
-    void idleNodeIsUndisturbedOnlyAfterAWholeHistory() {
-        for (int period = 0; period < 2; period++) {
-            for (int count = 0; count < 24; count++) {
-                addInterval(200, 0, 60, 2, 600);
-                assertThat(detector.isUndisturbed()).isFalse();
-            }
-            addInterval(200, 0, 60, 2, 600);
-            addInterval(200, 0, 60, 2, 600);
-            assertThat(detector.isUndisturbed()).isTrue();
-            detector.recordUnmeasuredInterval();
-        }
     }
 
     @Test
@@ -107,7 +83,6 @@ class CpuStarvationDetectorTest {
         total = new CpuSample(
                 total.elapsedNanos() + TimeUnit.MILLISECONDS.toNanos(elapsedMs),
                 total.pausedNanos() + TimeUnit.MILLISECONDS.toNanos(pausedMs),
-                total.longPauseCount() + (pausedMs >= 10 ? 1 : 0),
                 total.processNanos() + TimeUnit.MILLISECONDS.toNanos(processMs),
                 total.waitNanos() + TimeUnit.MILLISECONDS.toNanos(waitMs),
                 total.waitCount() + waitCount);
