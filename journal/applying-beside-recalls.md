@@ -104,3 +104,8 @@ all nodes reported a lack of CPU, and loading the memories timed out at about 70
 - **Seven connections on four loops** give three loops 29% of a node's requests each, instead of 25%. Neither attempt above ended that. Loops that take queued recalls from each other would; that is not built.
 - **The restart.** The slow seconds at 1,000,000/s begin 3 s after it, probably with the node's catch-up, which nothing paces. On 12 vCPUs, the p99 of an fsync rose from 4 to 8 to 13 ms meanwhile, on the disk that all nodes share.
 - **There is no slack for a slow host.** While the generator took 40% longer for each request, 850,000/s saturated the four nodes, and one run did not recover within the 16 s after the restart. Its cause was not traced.
+
+## At 800,000 requests/s
+
+[Three runs](../docs/performance.md#the-main-job-on-loopback) of 824588ce all met the recall limit, and two missed the write limit. Before the kill, nearly all seconds had a write p99 of 8 to 14 ms. The second of the kill had 103 to 178 ms, and after the
+restart several seconds had 20 to 46 ms. So the restarted node's catch-up, on the disk that all five share, is the next suspect. Single runs of a slightly earlier commit were within the limits at 750,000 (3.6 and 12.1 ms) and 800,000 (4.2 and 12.0 ms).

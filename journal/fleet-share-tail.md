@@ -68,3 +68,12 @@ segments without an answer, whatever the option (from memory of its source, not 
 ## `many-clients` and the generator
 
 A profile of one thread with 144 connections, at 18.3 µs a request, has 64% in system calls. Half of all its time is `send`, which on loopback also runs the node's receive path and wakes it. The library has no part above 3%, so that workload stays bound by the generator's kernel time.
+
+## With four CPUs for each node and six for the forwarder
+
+One run each on 32 vCPUs, at 35,000 requests/s, without a failed request. Just over 0.1% of the packets were late.
+
+| Events | Recall p50, p99, ms | Write p99 | The seconds' recall p99 |
+|---|---|---|---|
+| `main-job`'s | 2.7, 5.2 | 7.4 | 4.1 to 6.3, and 13 at the kill |
+| Loss of the leader's zone | 2.6, 7.2 | 10 | 3.9 to 6.6, and 25 at the loss |
