@@ -12,7 +12,6 @@ import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,26 +41,23 @@ public final class ClassListTraining {
         System.exit(0);
     }
 
-    private static NodeConfig createConfig(Path configFile) throws IOException {
-        try (ServerSocket resp = new ServerSocket(0, 1, HOST);
-                ServerSocket http = new ServerSocket(0, 1, HOST);
-                ServerSocket peer = new ServerSocket(0, 1, HOST)) {
-            return new NodeConfig(
-                    NodeConfig.NEWEST_VERSION,
-                    "training",
-                    UUID.randomUUID(),
-                    configFile.resolveSibling("secret"),
-                    /* nodeId= */ 1,
-                    List.of(new NodeAddress(
-                            1, HOST.getHostAddress(), resp.getLocalPort(), http.getLocalPort(), peer.getLocalPort())),
-                    /* initialNodeCount= */ null,
-                    configFile.resolveSibling("data"),
-                    configFile.resolveSibling("witness"),
-                    NodeSettings.DEFAULT,
-                    List.of(),
-                    /* fleet= */ null,
-                    SecurityConfig.NONE);
-        }
+    private static NodeConfig createConfig(Path configFile) {
+        // Any connection, even one of the node's own warm-up, could take an ephemeral port before the node binds it.
+        int basePort = FreePorts.findBasePort();
+        return new NodeConfig(
+                NodeConfig.NEWEST_VERSION,
+                "training",
+                UUID.randomUUID(),
+                configFile.resolveSibling("secret"),
+                /* nodeId= */ 1,
+                List.of(new NodeAddress(1, HOST.getHostAddress(), basePort, basePort + 1, basePort + 2)),
+                /* initialNodeCount= */ null,
+                configFile.resolveSibling("data"),
+                configFile.resolveSibling("witness"),
+                NodeSettings.DEFAULT,
+                List.of(),
+                /* fleet= */ null,
+                SecurityConfig.NONE);
     }
 
     private static boolean acceptsConnection(int port) throws IOException {
