@@ -73,7 +73,7 @@ Neither change has been timed, and the cause of the write tail in those runs is 
 ## What it gave up
 
 Followers used to commit an entry that three barrier replies showed as durable. The leader's commit position is a barrier only if no node knows a
-commit before the leader, and [probes](../docs/probes.md) need the same, so that rule is gone. While a leader is paused, recalls of a namespace
+commit before the leader, and [probes](../docs/internals/probes.md) need the same, so that rule is gone. While a leader is paused, recalls of a namespace
 with an undecided write now wait for the election. Other namespaces are not affected.
 
 ## The write delay

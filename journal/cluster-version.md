@@ -3,7 +3,7 @@
 ## Problem
 
 Each of the three releases had its own message version and required equality, so every upgrade stopped the whole cluster, with no way back. Every planned
-change of a format would have done so again. [The protocol](../docs/protocol.md#the-cluster-version) describes the result.
+change of a format would have done so again. [The protocol](../docs/internals/protocol.md#the-cluster-version) describes the result.
 
 ## Decisions
 

@@ -57,7 +57,7 @@ memories took 0.39 ms at the median, 5.8 ms at p99 and 29 ms at most. Forget-all
 
 ## Second round: pauses and resident memory
 
-`ScaleBenchmark`, which replaced `EngineBenchmark`, gave the figures in `docs/engine.md`.
+`ScaleBenchmark`, which replaced `EngineBenchmark`, gave the figures in `docs/internals/engine.md`.
 
 | Change | Gain | Cost |
 |---|---|---|

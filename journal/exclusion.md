@@ -36,7 +36,7 @@ Removing the silent nodes from the voters would need no new rule, and was reject
 
 ## Safety argument
 
-It assumes the [tolerated faults](../docs/protocol.md#old-empty-and-corrupt-disks). An **old copy** is a disk that starts as current on a host that its node has left. A replaced machine that still runs is one too.
+It assumes the [tolerated faults](../docs/internals/protocol.md#old-empty-and-corrupt-disks). An **old copy** is a disk that starts as current on a host that its node has left. A replaced machine that still runs is one too.
 
 **Only neighbours meet.** Take the first commit of an entry w, by L in term t, and a leader L' of a later term that lacks w; choose the lowest such term, and for it the lowest index. So L' holds every entry that committed before w. By Raft's
 argument for single changes, the memberships of L and L' are equal or one step apart. If neither allows R, their quorums are a subset of those without an exclusion, and the existing argument holds, [as corrected below](#a-hole-that-the-review-found). Otherwise both have the same S.

@@ -1,7 +1,7 @@
 # Chaos for a fleet that changes
 
 **Problem.** Slot moves and membership changes had met faults on real processes only in [one-off scripts](check-of-moves-and-membership.md): without partitions, without concurrent writers of a namespace, and
-below 2,000 requests/s. `chaos` itself had no packet loss, no zones and no node that only its clients lose. [The manual](../docs/chaos.md#a-changing-fleet) describes `chaos fleet`. The rejected options were reasoned, not built.
+below 2,000 requests/s. `chaos` itself had no packet loss, no zones and no node that only its clients lose. [The manual](../docs/internals/chaos.md#a-changing-fleet) describes `chaos fleet`. The rejected options were reasoned, not built.
 
 | Question | Choice | Rejected |
 |---|---|---|

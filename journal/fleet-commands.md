@@ -1,6 +1,6 @@
 # The commands that grow and shrink a fleet
 
-**Problem.** A fleet's clusters and slots were fixed for good; copying one under load missed 5,039 memories and brought back 5,120 forgotten ones. The nodes can now [move slots](../docs/slot-moves.md).
+**Problem.** A fleet's clusters and slots were fixed for good; copying one under load missed 5,039 memories and brought back 5,120 forgotten ones. The nodes can now [move slots](../docs/internals/slot-moves.md).
 An operator needs commands that plan those moves, may be killed at any point, and work on machines that they cannot log in to. The rejected options were reasoned, not built.
 
 ## State

@@ -1,7 +1,7 @@
 # Clusters that are lost, restored or silent during a move
 
 [A check](check-of-moves-and-membership.md) of slot moves found no wrong reply under random faults, but several holes that need a lost cluster. Four remained.
-[The manual](../docs/slot-moves.md#lost-and-restored-clusters) has the rules. The rejected options were reasoned, not built.
+[The manual](../docs/internals/slot-moves.md#lost-and-restored-clusters) has the rules. The rejected options were reasoned, not built.
 
 ## A removal of a cluster that does not answer
 

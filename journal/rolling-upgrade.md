@@ -1,6 +1,6 @@
 # Upgrading node by node
 
-**Problem.** An upgrade stopped the cluster: 14.5 s and 36,150 failed requests at 3,500 requests/s, with no way back. The [cluster version](../docs/protocol.md#the-cluster-version)
+**Problem.** An upgrade stopped the cluster: 14.5 s and 36,150 failed requests at 3,500 requests/s, with no way back. The [cluster version](../docs/internals/protocol.md#the-cluster-version)
 lets builds mix. This entry is about the commands and the tests around it.
 
 ## One restart for all deployments

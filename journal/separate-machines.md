@@ -12,7 +12,7 @@ The smallest cluster that answers this has five machines for the nodes and one f
 ## Method
 
 Five virtual machines with 4 AMD EPYC vCPUs, and one with 8 for the generator; `fleet configure --max-memory 300m`, so with tokens and TLS.
-Each build has its default loops. The [procedure](../docs/benchmarking.md#separate-machines) is the 60 s `main-job`. The leader is either killed, or
+Each build has its default loops. The [procedure](../docs/internals/benchmarking.md#separate-machines) is the 60 s `main-job`. The leader is either killed, or
 *vanishes*: its machine loses all packets for 9 s, during which its process is killed. The round trip is that of TCP handshakes from the generator's
 machine during the first 28 s of the load. Digests cannot be compared from outside; every id was read back.
 

@@ -22,7 +22,7 @@ After those fixes, the seeds 1 to 160,000 ran on the core of fb2e182b, without t
 ### Seed 123487: a finalization in the input queue of a paused node
 
 All five nodes were unverified, so an election needed all of them, but one ran the earlier build and exchanged no message with the others. The liveness check upgraded earlier builds only if a disk was marked when
-the faults ended. Node 1 was paused with a finalization in its input queue. It resumed, still had the report of node 3's newer build, and marked its disk. That separation is [documented](../docs/protocol.md#the-cluster-version),
+the faults ended. Node 1 was paused with a finalization in its input queue. It resumed, still had the report of node 3's newer build, and marked its disk. That separation is [documented](../docs/internals/protocol.md#the-cluster-version),
 and ends when the operator upgrades the node, so the defect was in the simulated operator. It now also upgrades on a later mark. Upgrading in every run was rejected: mixed builds would lose their liveness check.
 `UpgradeFaultsTest` covers both cases.
 

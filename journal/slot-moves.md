@@ -1,7 +1,7 @@
 # Moving slots between clusters
 
 A fleet could never change: a copy with `export` and `import` under load missed 5,039 memories and brought back 5,120 forgotten ones.
-[The manual](../docs/slot-moves.md) has the protocol that was built. This entry has the choices, what the tests found, and the measurements.
+[The manual](../docs/internals/slot-moves.md) has the protocol that was built. This entry has the choices, what the tests found, and the measurements.
 
 ## The plan, and what was built instead
 

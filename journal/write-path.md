@@ -51,7 +51,7 @@ Found on the way: a forwarded write was never marked as answered, so after forwa
 
 ## Checksums
 
-[The protocol](../docs/protocol.md#damage-in-memory) has the rules. Verifying at the leader took 0.07 µs a write in the profile.
+[The protocol](../docs/internals/protocol.md#damage-in-memory) has the rules. Verifying at the leader took 0.07 µs a write in the profile.
 
 | Option | Verdict |
 |---|---|

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The commands of docs/probes.md, as the author of a client sees them. */
+/** The commands of docs/internals/probes.md, as the author of a client sees them. */
 class ProbeProtocolTest {
     private static InProcessCluster cluster;
 

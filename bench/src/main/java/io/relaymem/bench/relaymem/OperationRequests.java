@@ -25,7 +25,7 @@ final class OperationRequests {
     private static final Filter FILTER =
             JsonRequestParser.parseFilter("{\"metadata\":{\"rank\":{\"gte\":1}}}".getBytes(UTF_8));
 
-    /** The sizes of memories and results; see docs/benchmarking.md. */
+    /** The sizes of memories and results; see docs/internals/benchmarking.md. */
     enum InputSize {
         SMALL,
         LARGE

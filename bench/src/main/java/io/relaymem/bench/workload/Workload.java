@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
-/** The parameters of a benchmark. docs/benchmarking.md describes each field, and {@code steady.json} holds the defaults. */
+/** The parameters of a benchmark. docs/internals/benchmarking.md describes each field, and {@code steady.json} holds the defaults. */
 public record Workload(
         String name,
         String phase,

@@ -3,7 +3,7 @@ package io.relaymem.consensus.view;
 import io.relaymem.consensus.numbering.ClientNumbering;
 
 /**
- * What any thread needs to answer probes (docs/probes.md). Get it after the request has arrived, and use it only for that
+ * What any thread needs to answer probes (docs/internals/probes.md). Get it after the request has arrived, and use it only for that
  * request. The methods return client indexes, at or above the last write of their kind to the namespace.
  *
  * @param contextHash covers the origin and the leaders of the history, the voters and their generations, and the epoch of the durable end

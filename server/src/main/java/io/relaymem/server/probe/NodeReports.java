@@ -10,7 +10,7 @@ import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One node's source of reports (docs/probes.md). Any thread may use it. */
+/** One node's source of reports (docs/internals/probes.md). Any thread may use it. */
 public record NodeReports(
         UUID clusterId, int nodeId, Supplier<@Nullable ReportView> viewSource, Supplier<MemoryEngine> engineSource) {
 
