@@ -195,7 +195,7 @@
   test: scenario.ForkTest#comparisonsFromBeforeTheForkDoNotConfirmADivergedNodeAfterAConflict
   edits:
     - in: consensus.recovery.ForkDetector
-      from: "&& report.hearsReceiver()"
+      from: "&& report.hasReceiverReport()"
       to: ""
 
 - name: comparison_with_an_earlier_process_confirms_history

@@ -3,7 +3,7 @@
   test: scenario.HealthTest#nodeThatCannotSendServesNoRecalls
   edits:
     - in: consensus.state.PeerTable
-      from: "&& getReport(nodeId).hearsReceiver()"
+      from: "&& getReport(nodeId).hasReceiverReport()"
       to: ""
 
 - name: stalled_follower_is_healthy

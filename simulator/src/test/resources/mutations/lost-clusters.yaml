@@ -116,7 +116,7 @@
   edits:
     - in: engine.move.MoveRules
       from: "applyFindings(record.move().slots(), command.findings(),"
-      to: "applyFindings(record.move().slots(), new OwnerFindings(command.findings().version(), List.of()),"
+      to: "applyFindings(record.move().slots(), new OwnerCheckResult(command.findings().version(), List.of()),"
 
 - name: reclaim_below_the_target
   rule: Slots are taken back only above the indexes of the lost target

@@ -537,7 +537,7 @@
   rule: An appended write ends with its result or an unknown outcome
   test: scenario.WriteOutcomeTest#appendedWriteOfADeposedLeaderHasAnUnknownOutcome
   edits:
-    - in: consensus.write.PendingWrite
+    - in: consensus.write.RoutedWrite
       from: "refuse(Refusal.OUTCOME_UNKNOWN);"
       to: "refuse(Refusal.NO_LEADER);"
 

@@ -167,16 +167,16 @@
       to: "false"
 
 - name: applied_index_wakes_no_loop
-  rule: An applied index wakes the loops whose gates wait for it
-  test: request.RecallGateTest#appliedIndexWakesTheLoop
+  rule: An applied index wakes the loops whose conditions wait for it
+  test: request.RecallConditionTest#appliedIndexWakesTheLoop
   edits:
-    - in: server.request.GatedRecalls
+    - in: server.request.ConditionalRecalls
       from: "return index >= awaitedIndex;"
       to: "return false;"
 
 - name: released_recall_is_queued_last
-  rule: A recall that waited at its gate precedes those that arrived later
-  test: request.RecallGateTest#releasedRecallPrecedesOneThatArrivedLater
+  rule: A recall that waited for its condition precedes those that arrived later
+  test: request.RecallConditionTest#releasedRecallPrecedesOneThatArrivedLater
   edits:
     - in: server.request.RecallQueue
       from: "recall.receivedNanos - first.receivedNanos < 0"

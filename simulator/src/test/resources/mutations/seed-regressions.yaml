@@ -57,11 +57,11 @@
       to: "return true"
 
 - name: pre_vote_ignores_rival
-  rule: After repeated elections, a node that learns of a rival's epoch in its pre-vote waits for that rival
+  rule: After repeated elections, a node that learns of another candidate's epoch in its pre-vote waits for that candidate
   test: SlowElectionTest#nineOfTenElectionsEndWithinNineFsyncs
   edits:
     - in: consensus.election.Election
-      from: "if (revealsRival)"
+      from: "if (indicatesOtherCandidate)"
       to: "if (false)"
 
 - name: old_copy_keeps_its_generation
@@ -81,7 +81,7 @@
       to: ""
 
 - name: unanimous_pre_vote_waits
-  rule: A node does not wait for a rival if all voters grant its pre-vote
+  rule: A node does not wait for another candidate if all voters grant its pre-vote
   test: scenario.ElectionBackoffTest#candidateWithALowerEpochIsElectedWithinASecond
   edits:
     - in: consensus.election.Election
@@ -89,7 +89,7 @@
       to: "false"
 
 - name: pre_vote_waits_for_an_unreachable_node
-  rule: A node does not wait for a rival if all reachable voters grant its pre-vote
+  rule: A node does not wait for another candidate if all reachable voters grant its pre-vote
   test: scenario.ElectionBackoffTest#candidateWithALowerEpochIsElectedWithinASecondWithoutOneNode
   edits:
     - in: consensus.election.Election

@@ -31,23 +31,23 @@ import org.jspecify.annotations.Nullable;
 record FleetReader(
         LayoutRefresher refresher,
         Duration timeout,
-        BiFunction<Request, Integer, CompletableFuture<ClusterAnswer>> sender) {
+        BiFunction<Request, Integer, CompletableFuture<ClusterResult>> sender) {
     /** The slots whose namespaces after {@code cursor} have yet to be listed. */
     private record Remainder(BitSet slots, @Nullable String cursor) {}
 
     /** Returns the result of each cluster. */
-    <T> CompletableFuture<List<T>> askAllClusters(Request request, Class<T> resultType) {
-        return askUntilCovered(request, resultType, System.nanoTime() + timeout.toNanos());
+    <T> CompletableFuture<List<T>> queryAllClusters(Request request, Class<T> resultType) {
+        return queryUntilCovered(request, resultType, System.nanoTime() + timeout.toNanos());
     }
 
-    private <T> CompletableFuture<List<T>> askUntilCovered(Request request, Class<T> resultType, long deadlineNanos) {
+    private <T> CompletableFuture<List<T>> queryUntilCovered(Request request, Class<T> resultType, long deadlineNanos) {
         List<ClusterLayout> clusters = refresher.getClusters();
-        List<CompletableFuture<ClusterAnswer>> futures = clusters.stream()
+        List<CompletableFuture<ClusterResult>> futures = clusters.stream()
                 .map(cluster -> sender.apply(request, cluster.slots().getFirst().first()))
                 .toList();
         return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
                 .thenCompose(_ -> {
-                    List<ClusterAnswer> answers =
+                    List<ClusterResult> answers =
                             futures.stream().map(CompletableFuture::join).toList();
                     InetSocketAddress source = findSourceOfChange(clusters, answers);
                     return source == null
@@ -55,13 +55,13 @@ record FleetReader(
                                     .map(answer -> resultType.cast(answer.result()))
                                     .toList())
                             : refreshLayout(source, deadlineNanos)
-                                    .thenCompose(_ -> askUntilCovered(request, resultType, deadlineNanos));
+                                    .thenCompose(_ -> queryUntilCovered(request, resultType, deadlineNanos));
                 });
     }
 
     /** Returns null if the answers cover each slot once, and otherwise preferably a node whose slots differ from the layout. */
     private static @Nullable InetSocketAddress findSourceOfChange(
-            List<ClusterLayout> clusters, List<ClusterAnswer> answers) {
+            List<ClusterLayout> clusters, List<ClusterResult> answers) {
         List<InetSocketAddress> sources = IntStream.range(0, answers.size())
                 .filter(index -> !answers.get(index)
                         .getCoveredSlots(clusters.get(index))
@@ -79,7 +79,7 @@ record FleetReader(
             return null;
         }
         List<InetSocketAddress> candidates =
-                sources.isEmpty() ? answers.stream().map(ClusterAnswer::source).toList() : sources;
+                sources.isEmpty() ? answers.stream().map(ClusterResult::source).toList() : sources;
         return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
     }
 
@@ -102,7 +102,7 @@ record FleetReader(
         for (Remainder remainder = remainders.poll(); remainder != null; remainder = remainders.poll()) {
             int firstSlot = remainder.slots().nextSetBit(0);
             ClusterLayout cluster = ClusterLayout.findOwner(refresher.getClusters(), firstSlot);
-            ClusterAnswer answer =
+            ClusterResult answer =
                     Futures.waitForResult(sender.apply(requestByCursor.apply(remainder.cursor()), firstSlot));
             BitSet covered = answer.getCoveredSlots(cluster);
             covered.and(remainder.slots());

@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
 
 /** The I/O threads of one client, each with its own connections. They are started when the load needs them. Thread-safe. */
 final class IoThreads {
-    /** Decides how many threads take turns. */
+    /** Decides how many threads are in the rotation. */
     interface Policy {
         /** Returns the number of threads that should take the next batches. */
         int recordBatch(int batchSize, long nowNanos);
@@ -31,7 +31,7 @@ final class IoThreads {
     private final Function<EventLoop, ClientCore> coreFactory;
     private final Policy policy;
     private int activeCount = 1;
-    private int turnIndex;
+    private int currentIndex;
     private boolean closed;
 
     /** {@code policyFactory} receives a source of the CPU time of all threads. */
@@ -69,14 +69,14 @@ final class IoThreads {
 
     /** Returns the thread that takes the next batch. */
     synchronized IoThread getNextThread() {
-        return threads.get(turnIndex);
+        return threads.get(currentIndex);
     }
 
     /**
-     * Records that {@link #getNextThread} has taken a batch, and passes the turn to the thread with the fewest unfinished
+     * Records that {@link #getNextThread} has taken a batch, and selects the thread with the fewest unfinished
      * requests. In a fixed order, a slow thread would get the most: all that arrive while the others wait for it.
      */
-    synchronized void passTurn(int batchSize, long nowNanos) {
+    synchronized void selectNextThread(int batchSize, long nowNanos) {
         activeCount = policy.recordBatch(batchSize, nowNanos);
         if (activeCount > threads.size() && !closed) {
             try {
@@ -86,13 +86,13 @@ final class IoThreads {
             }
         }
         activeCount = Math.min(activeCount, threads.size());
-        int firstIndex = turnIndex + 1;
+        int firstIndex = currentIndex + 1;
         int lowestCount = Integer.MAX_VALUE;
         for (int index = firstIndex; index < firstIndex + activeCount; index++) {
             int pendingCount = threads.get(index % activeCount).core().getPendingCount();
             if (pendingCount < lowestCount) {
                 lowestCount = pendingCount;
-                turnIndex = index % activeCount;
+                currentIndex = index % activeCount;
             }
         }
     }

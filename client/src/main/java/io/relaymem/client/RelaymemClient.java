@@ -65,7 +65,7 @@ public final class RelaymemClient implements AutoCloseable {
                 IoThreadLoad::createForThisMachine);
         submissions = new SubmissionQueue(threads);
         fleetReader = new FleetReader(
-                refresher, options.timeout(), (request, slot) -> submitRequest(request, slot, ClusterAnswer.class));
+                refresher, options.timeout(), (request, slot) -> submitRequest(request, slot, ClusterResult.class));
     }
 
     /** Discovers all nodes from the first of {@code addresses} ({@code host:port} of a RESP port) that answers. */
@@ -188,7 +188,7 @@ public final class RelaymemClient implements AutoCloseable {
         RecallRequest.AcrossNamespaces request = query.toPrefixRequest(Utf8.encodeText("prefix", prefix));
         CompletableFuture<List<PrefixRecall>> answers = request.hasSlot()
                 ? submitRequest(request, PrefixRecall.class).thenApply(List::of)
-                : fleetReader.askAllClusters(request, PrefixRecall.class);
+                : fleetReader.queryAllClusters(request, PrefixRecall.class);
         return answers.thenApply(results -> PrefixRecall.mergeAnswers(results, request));
     }
 
@@ -212,7 +212,7 @@ public final class RelaymemClient implements AutoCloseable {
 
     public CompletableFuture<NamespacePage> listNamespacesAsync(String prefix, int limit, @Nullable String cursor) {
         return fleetReader
-                .askAllClusters(createListing(prefix, limit, cursor), NamespacePage.class)
+                .queryAllClusters(createListing(prefix, limit, cursor), NamespacePage.class)
                 .thenApply(pages -> NamespacePage.mergePages(pages, limit));
     }
 

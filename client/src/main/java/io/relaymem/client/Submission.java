@@ -37,7 +37,7 @@ record Submission<T>(Request request, int slot, CompletableFuture<T> future, Cla
             future.complete(resultType.cast(
                     request.hasSlot()
                             ? copyResult(reply)
-                            : new ClusterAnswer(
+                            : new ClusterResult(
                                     copyResult(reply),
                                     reply.getServedSlots(),
                                     Objects.requireNonNull(reply.getSource()))));

@@ -81,7 +81,7 @@ final class SubmissionQueue {
             submission.submitTo(core);
         }
         try {
-            threads.passTurn(batchSize, lastDrainNanos);
+            threads.selectNextThread(batchSize, lastDrainNanos);
             // The loop reads replies before a timer task, but not before a plain one, which a busy caller always has.
             var _ = threads.getNextThread().loop().schedule(drainTask, 0, TimeUnit.NANOSECONDS);
         } catch (RuntimeException | Error e) {

@@ -79,7 +79,7 @@ class IoThreadsTest {
             Set<IoThreads.IoThread> chosen = new HashSet<>();
 
             for (int turn = 0; turn < 6; turn++) {
-                threads.passTurn(1, 0);
+                threads.selectNextThread(1, 0);
                 chosen.add(threads.getNextThread());
             }
             threads.close();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The work of one log entry in one partition. The submitting thread creates it, the partition's writer runs it, and the
  * submitting thread then collects it. Concurrent queues order these accesses.
  */
-abstract class ApplyTask extends TaskQueue.Node {
+abstract class ApplyTask extends TaskQueue.QueueNode {
     /** What a task costs in time and heap apart from its command, as a command size. */
     static final int OVERHEAD_BYTES = 256;
 

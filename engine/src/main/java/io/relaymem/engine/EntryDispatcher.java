@@ -102,8 +102,8 @@ final class EntryDispatcher {
         lastChangeIndexes[slot] = submittedIndex;
         WriteTask task = new WriteTask(slot, epoch, submittedIndex, timestampMs, command, callback);
         task.isSlotOwned = state.getSlots().getTable().isOwned(slot);
-        boolean leavesFingerprint = RequestIdTable.leavesFingerprint(Command.readVersion(command), requestTimeMs);
-        boolean isWithinLimits = usage.reserveGrowth(task, leavesFingerprint, state.getSettings());
+        boolean producesFingerprint = RequestIdTable.producesFingerprint(Command.readVersion(command), requestTimeMs);
+        boolean isWithinLimits = usage.reserveGrowth(task, producesFingerprint, state.getSettings());
         boolean mayChangeVersion2Ids = lastVersion2Index > state.getAppliedIndex() || progress.canVersion2IdsShrink();
         task.isSerial = !isWithinLimits || mayChangeVersion2Ids;
         task.totalCheck = state.getQuotas().reserveGrowth(command);

@@ -11,9 +11,9 @@ import io.relaymem.engine.query.SearchScan;
 import io.relaymem.engine.query.SharedWork;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.NamespaceShard;
 import io.relaymem.engine.store.NamespaceTable;
 import io.relaymem.engine.store.Pin;
-import io.relaymem.engine.store.Shard;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -173,7 +173,7 @@ final class PrefixRecall implements RecallSink {
 
     private void collectNames(MemoryStore memories, int shardIndex, byte[] firstName) {
         names.clear();
-        Shard shard = memories.getNamespaces().getShard(shardIndex);
+        NamespaceShard shard = memories.getNamespaces().getShard(shardIndex);
         shard.lockRead();
         try {
             RecallExecutor.requireOpen(memories);

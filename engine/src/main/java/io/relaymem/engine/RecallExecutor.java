@@ -21,8 +21,8 @@ import io.relaymem.engine.store.DamagedStateException;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.NamespaceShard;
 import io.relaymem.engine.store.Pin;
-import io.relaymem.engine.store.Shard;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -64,7 +64,7 @@ final class RecallExecutor {
     static boolean mayHaveDueMemory(EngineState state, byte[] name, long timeMs) {
         MemoryStore memories = state.findStore(name);
         long nameHash = memories.getNamespaces().hashName(name);
-        Shard shard = memories.getNamespaces().getShardByHash(nameHash);
+        NamespaceShard shard = memories.getNamespaces().getShardByHash(nameHash);
         if (shard.equals(memories.getLargeWriteShard())) {
             return true;
         }
@@ -133,7 +133,7 @@ final class RecallExecutor {
         Scan scan = beginScan(state, memories, request, sink);
         isRestarting = false;
         long nameHash = memories.getNamespaces().hashName(request.namespace());
-        Shard shard = memories.getNamespaces().getShardByHash(nameHash);
+        NamespaceShard shard = memories.getNamespaces().getShardByHash(nameHash);
         if (isInline && shard.equals(memories.getLargeWriteShard())) {
             return false;
         }

@@ -9,21 +9,21 @@ import org.jspecify.annotations.Nullable;
  * tasks are the links, and no operation needs an atomic instruction, which would wait for the cache misses of earlier stores.
  */
 final class TaskQueue {
-    private static final VarHandle NEXT = findHandle(Node.class, "next");
+    private static final VarHandle NEXT = findHandle(QueueNode.class, "next");
     private static final VarHandle HEAD = findHandle(TaskQueue.class, "head");
 
-    static class Node {
+    static class QueueNode {
         /** It refers to this node once that has left the queue, so that an old object retains no young one. */
-        private volatile @Nullable Node next;
+        private volatile @Nullable QueueNode next;
     }
 
     /** The last removed node. */
-    private volatile Node head = new Node();
+    private volatile QueueNode head = new QueueNode();
 
-    private Node tail = head;
+    private QueueNode tail = head;
 
     void addTask(ApplyTask task) {
-        NEXT.setRelease(tail, (Node) task);
+        NEXT.setRelease(tail, (QueueNode) task);
         tail = task;
     }
 
@@ -31,8 +31,8 @@ final class TaskQueue {
     @Nullable
     ApplyTask peekTask() {
         while (true) {
-            Node removed = head;
-            Node first = removed.next;
+            QueueNode removed = head;
+            QueueNode first = removed.next;
             if (first != removed) {
                 return (ApplyTask) first;
             }
@@ -40,19 +40,19 @@ final class TaskQueue {
     }
 
     /** Returns the successor of a queued task. Only the partition's writer may call this. */
-    static @Nullable ApplyTask getNextTask(Node task) {
+    static @Nullable ApplyTask getNextTask(QueueNode task) {
         return (ApplyTask) task.next;
     }
 
     void removeTask() {
-        Node removed = head;
+        QueueNode removed = head;
         HEAD.setRelease(this, removed.next);
         NEXT.setRelease(removed, removed);
     }
 
     private static VarHandle findHandle(Class<?> owner, String fieldName) {
         try {
-            return MethodHandles.lookup().findVarHandle(owner, fieldName, Node.class);
+            return MethodHandles.lookup().findVarHandle(owner, fieldName, QueueNode.class);
         } catch (ReflectiveOperationException cause) {
             throw new LinkageError(owner + " has no field " + fieldName, cause);
         }

@@ -29,13 +29,13 @@ final class UsageBound {
     }
 
     /** Counts a pending write. Returns true if no limit can refuse it, whatever the earlier pending tasks do. */
-    boolean reserveGrowth(WriteTask task, boolean leavesFingerprint, Settings settings) {
+    boolean reserveGrowth(WriteTask task, boolean producesFingerprint, Settings settings) {
         reservedBytes += computeMaxGrowthBytes(task);
         resultCount++;
         fingerprintCount += RequestIdTable.MAX_FINGERPRINTS_PER_WRITE;
         return reservedBytes <= computeFreeBytes(settings)
                 && resultCount <= settings.maxRequestIdCount()
-                && (!leavesFingerprint || fingerprintCount <= settings.getFingerprintLimit());
+                && (!producesFingerprint || fingerprintCount <= settings.getFingerprintLimit());
     }
 
     /** Counts a pending move task, which no limit refuses. */

@@ -239,7 +239,7 @@ final class WriteTask extends ApplyTask {
             return createResult(WriteStatus.REQUEST_ID_IN_FUTURE, 0);
         }
         if (isSerial
-                && RequestIdTable.leavesFingerprint(command)
+                && RequestIdTable.producesFingerprint(command)
                 && requestIds.getFingerprintCount() >= state.getSettings().getFingerprintLimit()) {
             return createResult(WriteStatus.FINGERPRINTS_FULL, 0);
         }

@@ -7,7 +7,7 @@ import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.NodeConfigFile;
-import io.relaymem.server.loop.HostNames;
+import io.relaymem.server.loop.HostNameResolver;
 import io.relaymem.server.warmup.NodeWarmup;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.StorageException;
@@ -47,7 +47,7 @@ public final class NodeMain {
 
     /** Runs the node until the JVM shuts down, and returns the exit status. */
     public static int run(Path configFile) {
-        HostNames.configureCache();
+        HostNameResolver.configureCache();
         AsyncLogging.wrapAppenders();
         // Netty otherwise captures a stack trace for every 128th buffer.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);

@@ -55,7 +55,7 @@ class SlowElectionTest {
     /** Stops at the first slow election. The range is large, so that it has one under any schedule. */
     @Test
     @ExpectedToFail(
-            value = "rival candidates can depose each other several times",
+            value = "competing candidates can depose each other several times",
             withExceptions = AssertionError.class)
     void everyElectionEndsWithinTwelveFsyncs() {
         assertThat(IntStream.range(0, 2_000)

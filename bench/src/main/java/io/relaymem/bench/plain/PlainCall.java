@@ -4,7 +4,7 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.bench.spi.Completion;
-import io.relaymem.client.core.Refusal;
+import io.relaymem.client.core.AttemptError;
 import java.util.concurrent.TimeUnit;
 
 /** One request of a plain client, with its timeouts, redirects and retries. */
@@ -32,7 +32,7 @@ final class PlainCall {
         tryCount++;
         redirectCount = 0;
         if (client.isClosed()) {
-            failTry(new Refusal(ErrorCode.NO_QUORUM, "the client is closed", 0));
+            failTry(new AttemptError(ErrorCode.NO_QUORUM, "the client is closed", 0));
         } else {
             sendTo(client.chooseConnection(/* preferZone= */ tryCount == 1));
         }
@@ -41,7 +41,7 @@ final class PlainCall {
     void followRedirect(String target) {
         PlainConnection connection = client.findConnection(target);
         if (connection == null || ++redirectCount > MAX_REDIRECTS_PER_TRY) {
-            failTry(new Refusal(ErrorCode.NO_LEADER, "cannot follow the redirect to " + target, 0));
+            failTry(new AttemptError(ErrorCode.NO_LEADER, "cannot follow the redirect to " + target, 0));
         } else {
             sendTo(connection);
         }
@@ -49,11 +49,11 @@ final class PlainCall {
 
     /** Ends a try that was sent, but got no reply. */
     void failUnanswered(String message) {
-        failTry(new Refusal(
+        failTry(new AttemptError(
                 request instanceof WriteRequest ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.NO_QUORUM, message, 0));
     }
 
-    void failTry(Refusal refusal) {
+    void failTry(AttemptError refusal) {
         mayCommit |= refusal.code() == ErrorCode.OUTCOME_UNKNOWN;
         if (refusal.code().isRetryable() && tryCount < MAX_TRY_COUNT && !client.isClosed()) {
             var _ = client.getDriver().loop.schedule(this::startTry, BACKOFF_MS, TimeUnit.MILLISECONDS);

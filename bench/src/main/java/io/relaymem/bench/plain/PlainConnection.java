@@ -4,9 +4,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.buffer.ByteBuf;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteResult;
+import io.relaymem.client.core.AttemptError;
 import io.relaymem.client.core.Protocol;
 import io.relaymem.client.core.RecallReply;
-import io.relaymem.client.core.Refusal;
 import io.relaymem.client.core.RespProtocol;
 import java.net.InetSocketAddress;
 import java.util.Objects;
@@ -134,7 +134,7 @@ final class PlainConnection extends PlainSocket implements Protocol.ReplyListene
     }
 
     @Override
-    public void onRefused(long sequence, Refusal refusal) {
+    public void onRefused(long sequence, AttemptError refusal) {
         finishAttempt(call -> call.failTry(refusal));
     }
 
@@ -165,7 +165,7 @@ final class PlainConnection extends PlainSocket implements Protocol.ReplyListene
             if (handshakeComplete) {
                 finishAttempt(call -> call.failUnanswered(reason));
             } else {
-                finishAttempt(call -> call.failTry(new Refusal(ErrorCode.NO_QUORUM, reason, 0)));
+                finishAttempt(call -> call.failTry(new AttemptError(ErrorCode.NO_QUORUM, reason, 0)));
             }
         }
         if (tls != null) {

@@ -25,11 +25,11 @@ import io.relaymem.api.filter.FilterJson;
 import io.relaymem.bench.spi.Completion;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.core.Addresses;
+import io.relaymem.client.core.AttemptError;
 import io.relaymem.client.core.OperationJson;
 import io.relaymem.client.core.OutputBuffer;
 import io.relaymem.client.core.Protocol;
 import io.relaymem.client.core.RecallReply;
-import io.relaymem.client.core.Refusal;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -163,7 +163,7 @@ final class HttpProtocol implements Protocol {
                 JsonNode error = body.get("error");
                 listener.onRefused(
                         sequence,
-                        new Refusal(
+                        new AttemptError(
                                 ErrorCode.valueOf(error.required("code").asText()),
                                 error.path("message").asText(),
                                 error.path("retry_after_ms").asLong()));

@@ -76,15 +76,15 @@ final class Call {
     boolean releasedFromBacklog;
 
     @Nullable
-    Refusal lastRefusal;
+    AttemptError lastRefusal;
 
     /** The node of the latest attempt, which the next attempt avoids. */
     @Nullable
-    Node lastNode;
+    RemoteNode lastNode;
 
     /** The nodes that still hold an attempt of this write which a hedge has superseded; null until the first hedge. */
     @Nullable
-    Set<Node> supersededNodes;
+    Set<RemoteNode> supersededNodes;
 
     /** With {@link #blockIndex}, the position among the pending calls. */
     PendingCalls.@Nullable Block block;
@@ -148,11 +148,11 @@ final class Call {
     }
 
     /** An attempt that a hedge has superseded is not retried, so that the attempts of a call do not multiply. */
-    boolean isSuperseded(Node node) {
+    boolean isSuperseded(RemoteNode node) {
         return finished || !node.equals(lastNode);
     }
 
-    void addSupersededNode(Node node) {
+    void addSupersededNode(RemoteNode node) {
         if (supersededNodes == null) {
             supersededNodes = new HashSet<>();
         }

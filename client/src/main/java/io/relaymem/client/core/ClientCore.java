@@ -112,7 +112,7 @@ public final class ClientCore {
         return refresher != null;
     }
 
-    boolean admitNode(Node node, ClusterIdentity identity) {
+    boolean admitNode(RemoteNode node, ClusterIdentity identity) {
         return Objects.requireNonNull(refresher)
                 .getKnownClusters()
                 .admitCluster(identity)
@@ -170,7 +170,7 @@ public final class ClientCore {
     public void close() {
         closed = true;
         pendingCalls.expireCalls(readClock() + timeoutNanos, "the client was closed");
-        routes.getNodes().forEach(Node::closeConnections);
+        routes.getNodes().forEach(RemoteNode::closeConnections);
     }
 
     private void routeCall(Call call) {
@@ -325,7 +325,7 @@ public final class ClientCore {
     }
 
     /** Returns false if the layout is fixed. */
-    boolean tryRefreshLayoutFrom(Node source) {
+    boolean tryRefreshLayoutFrom(RemoteNode source) {
         if (refresher != null) {
             var _ = refresher.refreshFrom(source.getAddress());
         }
@@ -340,7 +340,7 @@ public final class ClientCore {
         CompletableFuture<@Nullable String> replies = new CompletableFuture<>();
         try {
             loop.execute(() -> runSendingTask(_ -> {
-                List<Node> nodes = routes.getNodes().stream()
+                List<RemoteNode> nodes = routes.getNodes().stream()
                         .filter(node -> node.isResponsive() && (source == null || source.equals(node.getAddress())))
                         .toList();
                 if (nodes.isEmpty()) {
@@ -355,8 +355,8 @@ public final class ClientCore {
         return replies;
     }
 
-    void onRedirected(Call call, Node source, @Nullable InetSocketAddress address) {
-        Node target = address == null ? null : routes.followRedirect(call, source, address, getNowNanos());
+    void onRedirected(Call call, RemoteNode source, @Nullable InetSocketAddress address) {
+        RemoteNode target = address == null ? null : routes.followRedirect(call, source, address, getNowNanos());
         if (target != null) {
             target.getRouter().getLeaders().onRedirected(call, source, target, getNowNanos());
             retryLatestAttempt(call, source);
@@ -365,13 +365,13 @@ public final class ClientCore {
         }
     }
 
-    void onAttemptLost(Call call, Node node, Refusal refusal) {
+    void onAttemptLost(Call call, RemoteNode node, AttemptError refusal) {
         call.mayCommit = true;
         call.lastRefusal = refusal;
         retryLatestAttempt(call, node);
     }
 
-    private void retryLatestAttempt(Call call, Node node) {
+    private void retryLatestAttempt(Call call, RemoteNode node) {
         if (!call.isSuperseded(node)) {
             retries.retryCall(call, getNowNanos());
         }
@@ -384,7 +384,7 @@ public final class ClientCore {
     }
 
     /** The retries of a slow scan are bounded by its namespace's limit, and must not use up the shared budget. */
-    void onRefused(Call call, Node node, Refusal refusal, boolean isSlowScan) {
+    void onRefused(Call call, RemoteNode node, AttemptError refusal, boolean isSlowScan) {
         ErrorCode code = refusal.code();
         call.mayCommit |= code == ErrorCode.OUTCOME_UNKNOWN;
         call.lastRefusal = refusal;
@@ -395,11 +395,11 @@ public final class ClientCore {
         }
     }
 
-    void failCall(Call call, Refusal refusal) {
+    void failCall(Call call, AttemptError refusal) {
         pendingCalls.failCall(call, refusal.code(), refusal.message());
     }
 
-    private void retryWithinBudget(Call call, Refusal refusal, boolean isSlowScan) {
+    private void retryWithinBudget(Call call, AttemptError refusal, boolean isSlowScan) {
         if (!isSlowScan && !call.quota.retryBudget.tryAcquireToken()) {
             pendingCalls.failCall(
                     call, refusal.code(), "the retry budget is exhausted; last error: " + refusal.message());

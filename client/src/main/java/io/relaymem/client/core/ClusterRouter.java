@@ -19,7 +19,7 @@ final class ClusterRouter {
 
     private final ClientCore core;
     private final String key;
-    private final List<Node> nodes = new ArrayList<>();
+    private final List<RemoteNode> nodes = new ArrayList<>();
     private final List<RecallThroughput> throughputs = new ArrayList<>();
     private final ClusterQuota quota = new ClusterQuota();
     private final HedgePolicy hedgePolicy = new HedgePolicy();
@@ -53,8 +53,8 @@ final class ClusterRouter {
     }
 
     /** The first node added is the presumed leader. */
-    Node addNode(InetSocketAddress address, long nowNanos) {
-        Node node = new Node(core, this, address, nowNanos);
+    RemoteNode addNode(InetSocketAddress address, long nowNanos) {
+        RemoteNode node = new RemoteNode(core, this, address, nowNanos);
         if (nodes.isEmpty()) {
             leaders.setLeader(node);
         }
@@ -65,7 +65,7 @@ final class ClusterRouter {
     }
 
     /** The attempts on {@code node} are retried when its connections have closed. */
-    void removeNode(Node node) {
+    void removeNode(RemoteNode node) {
         nodes.remove(node);
         ranking.markOutdated();
         leaders.removeNode(node);
@@ -143,7 +143,7 @@ final class ClusterRouter {
         if (nodes.isEmpty()) {
             return;
         }
-        Node leader = leaders.getLeader();
+        RemoteNode leader = leaders.getLeader();
         probeSender.hedgeInsufficientRounds(nowNanos, confirmer::onRoundOverdue);
         if (hasQueuedCalls()) {
             planner.updateRanks(leader, nowNanos);
@@ -192,10 +192,10 @@ final class ClusterRouter {
     /** Discards whatever an incomplete {@link #flushCalls} or {@link #runTimers} has left unsent. */
     void abortOutput() {
         probeSender.discardOpenRound();
-        nodes.forEach(Node::abortOutput);
+        nodes.forEach(RemoteNode::abortOutput);
     }
 
-    private void drainQueue(ArrayDeque<Call> queue, Function<Call, @Nullable Node> selector, long nowNanos) {
+    private void drainQueue(ArrayDeque<Call> queue, Function<Call, @Nullable RemoteNode> selector, long nowNanos) {
         int remainingCount = MAX_FLUSH_COUNT;
         for (Call call = queue.pollFirst(); call != null; call = queue.pollFirst()) {
             if (!call.finished && !trySendCall(call, selector.apply(call), nowNanos)) {
@@ -209,7 +209,7 @@ final class ClusterRouter {
         }
     }
 
-    private boolean trySendCall(Call call, @Nullable Node node, long nowNanos) {
+    private boolean trySendCall(Call call, @Nullable RemoteNode node, long nowNanos) {
         if (node == null) {
             return false;
         }
@@ -223,14 +223,14 @@ final class ClusterRouter {
         return true;
     }
 
-    private @Nullable Node selectWriteNode(Call call, long nowNanos) {
-        Node leader = leaders.findViableLeader(nowNanos);
+    private @Nullable RemoteNode selectWriteNode(Call call, long nowNanos) {
+        RemoteNode leader = leaders.findViableLeader(nowNanos);
         if (leader != null) {
             call.forwarded = false;
             return leader.hasCapacity(call) ? leader : null;
         }
         boolean searches = leaders.isSearchDue(call, nowNanos);
-        Node candidate = searches || leaders.isForwarding() ? selectNode(call, nowNanos) : null;
+        RemoteNode candidate = searches || leaders.isForwarding() ? selectNode(call, nowNanos) : null;
         if (candidate != null) {
             call.forwarded = !searches;
             if (searches) {
@@ -254,15 +254,15 @@ final class ClusterRouter {
         }
     }
 
-    private @Nullable Node selectServingNode(Call call, long nowNanos) {
+    private @Nullable RemoteNode selectServingNode(Call call, long nowNanos) {
         choosePath(call, nowNanos);
-        Node preferred = probePolicy.selectNode(call, planner.isRateHigh(), nowNanos);
+        RemoteNode preferred = probePolicy.selectNode(call, planner.isRateHigh(), nowNanos);
         return preferred != null && NodeSelector.isAvailable(preferred, call, nowNanos)
                 ? preferred
                 : selectNode(call, nowNanos);
     }
 
-    private @Nullable Node selectNode(Call call, long nowNanos) {
+    private @Nullable RemoteNode selectNode(Call call, long nowNanos) {
         return selector.selectNode(call, planner.drawNodes(), nowNanos);
     }
 
@@ -277,7 +277,7 @@ final class ClusterRouter {
             confirmer.onRoundOverdue(round);
             ranking.requireConnections(nodes.size() / 2 + 2, nowNanos);
         });
-        for (Node node : nodes) {
+        for (RemoteNode node : nodes) {
             node.runTimers(nowNanos, hedgePolicy);
             if (node.isSilent()) {
                 ranking.requireConnections(1, nowNanos);
@@ -291,7 +291,7 @@ final class ClusterRouter {
      *
      * @param overtaken whether the node has answered a request that was sent later
      */
-    void hedgeCall(Call call, Node slowNode, boolean overtaken) {
+    void hedgeCall(Call call, RemoteNode slowNode, boolean overtaken) {
         boolean isSlowScan = (overtaken && call.isExhaustive()) || slowNamespaces.isSlow(call);
         if (call.isSuperseded(slowNode) || (isSlowScan && !slowNode.isSilent())) {
             return;
@@ -322,12 +322,12 @@ final class ClusterRouter {
     }
 
     /** Returns whether the requests can do without a connection to {@code node}. */
-    boolean canSpareNode(Node node) {
+    boolean canSpareNode(RemoteNode node) {
         return !node.equals(leaders.getLeader()) && hasAlternative(node);
     }
 
-    private boolean hasAlternative(Node excluded) {
-        for (Node node : nodes) {
+    private boolean hasAlternative(RemoteNode excluded) {
+        for (RemoteNode node : nodes) {
             if (!node.equals(excluded)
                     && node.isResponsive()
                     && (node.getProximity() != Proximity.DRAINED || excluded.isSilent())) {
@@ -340,8 +340,8 @@ final class ClusterRouter {
     /** The new connection may be the first to which the overdue attempts can be hedged. */
     void onNodeConnected() {
         ranking.markOutdated();
-        if (nodes.stream().filter(Node::isResponsive).count() <= 2) {
-            nodes.forEach(Node::resetHedging);
+        if (nodes.stream().filter(RemoteNode::isResponsive).count() <= 2) {
+            nodes.forEach(RemoteNode::resetHedging);
         }
     }
 
@@ -367,14 +367,14 @@ final class ClusterRouter {
         return leaders;
     }
 
-    void onRecallServed(Node node, Attempt attempt, long overtakingNanos) {
+    void onRecallServed(RemoteNode node, Attempt attempt, long overtakingNanos) {
         slowNamespaces.recordAttempt(attempt, overtakingNanos, /* served= */ true, core.getNowNanos());
         node.getThroughput().recordRecall();
         node.getHealth().recordServedRecall();
     }
 
     /** Returns true if the refusal concerns only the slow scans of one namespace. */
-    boolean onRefused(Node node, Attempt attempt, long overtakingNanos, ErrorCode code) {
+    boolean onRefused(RemoteNode node, Attempt attempt, long overtakingNanos, ErrorCode code) {
         if (attempt.call().finished && attempt.call().scan && code == ErrorCode.OVERLOADED) {
             // The client may have cancelled it.
             return true;
@@ -387,7 +387,7 @@ final class ClusterRouter {
         return isSlowScan;
     }
 
-    private void recordRefusal(Node node, Call call, ErrorCode code) {
+    private void recordRefusal(RemoteNode node, Call call, ErrorCode code) {
         node.getHealth().recordRefusal();
         if (code == ErrorCode.OVERLOADED) {
             node.getLimit(call).recordOverload(core.getNowNanos());

@@ -33,7 +33,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private static final long MIN_CANCELLED_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final ClientCore core;
-    private final Node node;
+    private final RemoteNode node;
     private final Channel channel;
     private final CommandWindow window = new CommandWindow();
 
@@ -59,7 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     private boolean forwardsWrites;
     private String closeReason = "closed";
 
-    Connection(ClientCore core, Node node, Channel channel, long nowNanos) {
+    Connection(ClientCore core, RemoteNode node, Channel channel, long nowNanos) {
         this.core = core;
         this.node = node;
         this.channel = channel;
@@ -218,7 +218,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     void onClosed() {
         node.onConnectionClosed(this, ready);
         core.onDisconnected();
-        Refusal refusal = new Refusal(ErrorCode.NO_QUORUM, "the connection to " + node + " " + closeReason, 0);
+        AttemptError refusal =
+                new AttemptError(ErrorCode.NO_QUORUM, "the connection to " + node + " " + closeReason, 0);
         while (window.getCount() > 0) {
             SentCommand command = window.getCommand(window.getOldestSequence());
             window.removeCommand(window.getOldestSequence());
@@ -342,7 +343,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
     }
 
     @Override
-    public void onRefused(long sequence, Refusal refusal) {
+    public void onRefused(long sequence, AttemptError refusal) {
         if (refusal.code() == ErrorCode.UNAUTHENTICATED
                 && !Objects.equals(token, core.getOptions().credentials().readCurrentToken())) {
             // Its attempts are repeated on a connection that presents the new token.

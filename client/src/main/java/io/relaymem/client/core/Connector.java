@@ -25,7 +25,7 @@ final class Connector {
     }
 
     /** Throws {@link ChannelException} if the process has no free file descriptor. */
-    Connection openConnection(Node node, long nowNanos) {
+    Connection openConnection(RemoteNode node, long nowNanos) {
         Channel channel = channelFactory.newChannel();
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config()
@@ -45,7 +45,7 @@ final class Connector {
     }
 
     /** Adds the time of one TCP handshake to the round trip of {@code node}, unless that fails. */
-    void measureRoundTrip(Node node) {
+    void measureRoundTrip(RemoteNode node) {
         Channel channel;
         try {
             channel = channelFactory.newChannel();

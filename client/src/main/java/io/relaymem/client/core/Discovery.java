@@ -117,7 +117,7 @@ public final class Discovery {
         if (reply.startsWith("{")) {
             return new ObjectMapper().readTree(reply);
         }
-        Refusal refusal = RespReplies.parseError(reply.substring(1));
+        AttemptError refusal = RespReplies.parseError(reply.substring(1));
         if (refusal.code().isRetryable()) {
             throw new IOException(refusal.code() + ": " + refusal.message());
         }
@@ -128,7 +128,7 @@ public final class Discovery {
         if (replies.startsWith("HTTP/")) {
             throw new IOException("this is an HTTP port");
         }
-        Optional<Refusal> refusal = replies.lines()
+        Optional<AttemptError> refusal = replies.lines()
                 .filter(line -> line.startsWith("-"))
                 .findFirst()
                 .map(line -> RespReplies.parseError(line.substring(1)));
@@ -147,7 +147,8 @@ public final class Discovery {
                 .map(leader -> parseCluster(leader, rows))
                 .toList();
         if (clusters.isEmpty()) {
-            throw new IOException(refusal.map(Refusal::message).orElse("the reply to CLUSTER NODES assigns no slots"));
+            throw new IOException(
+                    refusal.map(AttemptError::message).orElse("the reply to CLUSTER NODES assigns no slots"));
         }
         return clusters;
     }

@@ -16,7 +16,7 @@ final class HedgePolicy {
     private static final long RESERVE_TIME_CONSTANT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int MIN_RESERVE = 8;
 
-    private final Budget budget = new Budget(0.05, 512);
+    private final TokenBucket budget = new TokenBucket(0.05, 512);
     private final MovingMedian latency = new MovingMedian(MIN_DELAY_NANOS, STEP_DIVISOR);
     private long roundTripNanos;
     private long sampleCount;

@@ -185,7 +185,7 @@ public final class LayoutRefresher {
     }
 
     private boolean tryRefreshLayout(@Nullable InetSocketAddress source) {
-        if ((source != null || ++refreshCount % NEW_CONNECTION_PERIOD != 0) && tryAskOpenConnection(source)) {
+        if ((source != null || ++refreshCount % NEW_CONNECTION_PERIOD != 0) && tryQueryOpenConnection(source)) {
             return true;
         }
         List<InetSocketAddress> addresses = new ArrayList<>(listAddresses());
@@ -201,7 +201,7 @@ public final class LayoutRefresher {
         }
     }
 
-    private boolean tryAskOpenConnection(@Nullable InetSocketAddress source) {
+    private boolean tryQueryOpenConnection(@Nullable InetSocketAddress source) {
         ClientCore core = firstCore;
         String replies = core == null
                 ? null

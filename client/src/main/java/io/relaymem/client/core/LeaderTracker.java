@@ -17,7 +17,7 @@ final class LeaderTracker {
     /** The reply to a forwarded write does not name the leader, so the search continues at a lower rate. */
     private static final long FORWARDING_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private @Nullable Node leader;
+    private @Nullable RemoteNode leader;
     private long nextSearchNanos;
 
     /** Whether a redirect has named {@link #leader} while it was unreachable, first at {@link #firstRedirectNanos}. */
@@ -31,16 +31,16 @@ final class LeaderTracker {
     }
 
     @Nullable
-    Node getLeader() {
+    RemoteNode getLeader() {
         return leader;
     }
 
-    void setLeader(@Nullable Node node) {
+    void setLeader(@Nullable RemoteNode node) {
         leader = node;
         stopForwarding();
     }
 
-    void removeNode(Node node) {
+    void removeNode(RemoteNode node) {
         if (node.equals(leader)) {
             setLeader(null);
         }
@@ -53,7 +53,7 @@ final class LeaderTracker {
 
     /** Connects to the leader, and returns it unless it is unknown or unreachable. */
     @Nullable
-    Node findViableLeader(long nowNanos) {
+    RemoteNode findViableLeader(long nowNanos) {
         if (leader == null) {
             return null;
         }
@@ -78,14 +78,14 @@ final class LeaderTracker {
         return forwarding;
     }
 
-    void onWriteAccepted(Call call, Node node) {
+    void onWriteAccepted(Call call, RemoteNode node) {
         if (!call.forwarded && (leader == null || !leader.isResponsive())) {
             setLeader(node);
         }
     }
 
     /** A follower's redirect may be outdated, so it does not replace a responsive leader, which redirects by itself. */
-    void onRedirected(Call call, Node source, Node target, long nowNanos) {
+    void onRedirected(Call call, RemoteNode source, RemoteNode target, long nowNanos) {
         if (!target.equals(leader)) {
             if (leader == null || source.equals(leader) || !leader.isResponsive()) {
                 setLeader(target);

@@ -9,7 +9,7 @@ final class NodeHealth {
     private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** The share stops growing while more than one timer tick in 40 finds an overdue recall. */
-    private static final long SETBACK_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final long SLOW_START_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     /** The slow start of a node that was paused or is behind, which only has to catch up. */
     private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -92,7 +92,7 @@ final class NodeHealth {
         long remainingNanos = slowStartEndNanos - nowNanos;
         if (remainingNanos > 0 && nowNanos != lastOverdueNanos) {
             lastOverdueNanos = nowNanos;
-            slowStartEndNanos = nowNanos + Math.min(slowStartNanos, remainingNanos + SETBACK_NANOS);
+            slowStartEndNanos = nowNanos + Math.min(slowStartNanos, remainingNanos + SLOW_START_EXTENSION_NANOS);
         }
     }
 

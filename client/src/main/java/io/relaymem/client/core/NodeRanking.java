@@ -15,25 +15,25 @@ final class NodeRanking {
     /** A node is near if its round trip exceeds the shortest by at most this, or by half. */
     private static final long NEAR_MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
 
-    private static final Comparator<Node> BY_PROXIMITY = Comparator.comparing(Node::getProximity)
-            .thenComparingLong(Node::getRoundTripNanos)
-            .thenComparing(Node::getName);
+    private static final Comparator<RemoteNode> BY_PROXIMITY = Comparator.comparing(RemoteNode::getProximity)
+            .thenComparingLong(RemoteNode::getRoundTripNanos)
+            .thenComparing(RemoteNode::getName);
 
     private final ClientCore core;
-    private final List<Node> nodes;
+    private final List<RemoteNode> nodes;
 
     /** Failed nodes stay in these lists, so that the other nodes keep their namespaces. */
-    private final List<Node> nearNodes = new ArrayList<>();
+    private final List<RemoteNode> nearNodes = new ArrayList<>();
 
-    private final List<Node> primaryNodes = new ArrayList<>();
-    private final List<Node> secondaryNodes = new ArrayList<>();
-    private final List<Node> farNodes = new ArrayList<>();
+    private final List<RemoteNode> primaryNodes = new ArrayList<>();
+    private final List<RemoteNode> secondaryNodes = new ArrayList<>();
+    private final List<RemoteNode> farNodes = new ArrayList<>();
     private boolean byZone;
     private long nearestNanos = RoundTrip.UNKNOWN;
     private long nextUpdateNanos;
     private boolean outdated = true;
 
-    NodeRanking(ClientCore core, List<Node> nodes) {
+    NodeRanking(ClientCore core, List<RemoteNode> nodes) {
         this.core = core;
         this.nodes = nodes;
     }
@@ -44,7 +44,7 @@ final class NodeRanking {
     }
 
     /** Requires at least one node. {@code leader} is the presumed one. */
-    void updateRanks(@Nullable Node leader, boolean usesRoundTrips, long nowNanos) {
+    void updateRanks(@Nullable RemoteNode leader, boolean usesRoundTrips, long nowNanos) {
         if (!outdated && nowNanos - nextUpdateNanos < 0) {
             return;
         }
@@ -52,23 +52,23 @@ final class NodeRanking {
         nextUpdateNanos = nowNanos + UPDATE_INTERVAL_NANOS;
         Zones zones = core.getZones();
         String zone = core.getOptions().zone();
-        List<Node> candidates = selectIfAny(
+        List<RemoteNode> candidates = selectIfAny(
                 selectIfAny(
                         nodes,
                         node -> node.isViable(nowNanos) && node.getHealth().getOverloadPenalty(nowNanos) == 0),
                 node -> !zones.isDrained(node));
         byZone = false;
         nearestNanos = RoundTrip.UNKNOWN;
-        for (Node node : candidates) {
+        for (RemoteNode node : candidates) {
             byZone |= zones.isInZone(node, zone);
             nearestNanos = Math.min(nearestNanos, node.getRoundTripNanos());
         }
         long marginNanos = usesRoundTrips ? Math.max(NEAR_MARGIN_NANOS, nearestNanos / 2) : Long.MAX_VALUE;
-        Predicate<Node> isNear =
+        Predicate<RemoteNode> isNear =
                 node -> byZone ? zones.isInZone(node, zone) : node.getRoundTripNanos() - nearestNanos <= marginNanos;
-        Node primary = selectPrimary(selectIfAny(candidates, isNear), leader);
+        RemoteNode primary = selectPrimary(selectIfAny(candidates, isNear), leader);
         List.of(primaryNodes, nearNodes, secondaryNodes, farNodes).forEach(List::clear);
-        for (Node node : nodes) {
+        for (RemoteNode node : nodes) {
             if (node.equals(primary)) {
                 addNode(node, Proximity.PRIMARY, primaryNodes);
             } else if (zones.isDrained(node)) {
@@ -81,22 +81,22 @@ final class NodeRanking {
         }
     }
 
-    private static List<Node> selectIfAny(List<Node> nodes, Predicate<Node> condition) {
-        List<Node> selected = new ArrayList<>(nodes);
+    private static List<RemoteNode> selectIfAny(List<RemoteNode> nodes, Predicate<RemoteNode> condition) {
+        List<RemoteNode> selected = new ArrayList<>(nodes);
         selected.removeIf(condition.negate());
         return selected.isEmpty() ? nodes : selected;
     }
 
     /** The choice depends on nothing that differs among the clients of a zone. */
-    private Node selectPrimary(List<Node> candidates, @Nullable Node leader) {
+    private RemoteNode selectPrimary(List<RemoteNode> candidates, @Nullable RemoteNode leader) {
         // Until the distances are known, the leader's connection serves everything.
         boolean prefersLeader = !byZone && nearestNanos == RoundTrip.UNKNOWN;
         return Collections.min(
                 selectIfAny(candidates, node -> node.equals(leader) == prefersLeader),
-                Comparator.comparing(Node::getName));
+                Comparator.comparing(RemoteNode::getName));
     }
 
-    private void addNode(Node node, Proximity proximity, List<Node> group) {
+    private void addNode(RemoteNode node, Proximity proximity, List<RemoteNode> group) {
         node.setProximity(proximity);
         group.add(node);
         if (proximity.isNear()) {
@@ -105,20 +105,20 @@ final class NodeRanking {
     }
 
     /** Returns a list of one node. */
-    List<Node> getPrimaryNodes() {
+    List<RemoteNode> getPrimaryNodes() {
         return primaryNodes;
     }
 
     /** Returns the near nodes other than the primary. */
-    List<Node> getSecondaryNodes() {
+    List<RemoteNode> getSecondaryNodes() {
         return secondaryNodes;
     }
 
-    List<Node> getNearNodes() {
+    List<RemoteNode> getNearNodes() {
         return nearNodes;
     }
 
-    List<Node> getFarNodes() {
+    List<RemoteNode> getFarNodes() {
         return farNodes;
     }
 
@@ -135,7 +135,7 @@ final class NodeRanking {
     /** Connects to the nearest nodes until {@code nodeCount} usable ones have a connection or are getting one. */
     void requireConnections(int nodeCount, long nowNanos) {
         int missingCount = nodeCount;
-        for (Node node : nodes) {
+        for (RemoteNode node : nodes) {
             missingCount -= node.isNeeded() && node.isViable(nowNanos) ? 1 : 0;
         }
         if (missingCount > 0) {

@@ -5,12 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the node for one attempt. The recalls of a namespace prefer one node of a group, whose CPU caches then hold its
- * data, unless another node has a third fewer unanswered recalls. Popular namespaces prefer the node with the
+ * data, unless another node has a third fewer unanswered recalls. Hot namespaces prefer the node with the
  * fewest. All costs are in units of those.
  */
 final class NodeSelector {
-    private static final int AFFINITY_BONUS = 8;
-    private static final int STALL_PENALTY = 2 * AFFINITY_BONUS;
+    private static final int NON_PREFERRED_PENALTY = 8;
+    private static final int STALL_PENALTY = 2 * NON_PREFERRED_PENALTY;
     private static final int DISTANCE_PENALTY = 1 << 7;
     private static final int SLOW_SCAN_LOAD = 1 << 8;
     private static final int RECOVERY_PENALTY = 1 << 8;
@@ -19,15 +19,15 @@ final class NodeSelector {
     private static final int PREVIOUS_NODE_PENALTY = 1 << 22;
     private static final int SILENCE_PENALTY = 1 << 24;
 
-    private final List<Node> nodes;
-    private final PopularNamespaces popularNamespaces = new PopularNamespaces();
+    private final List<RemoteNode> nodes;
+    private final HotNamespaces hotNamespaces = new HotNamespaces();
 
-    NodeSelector(List<Node> nodes) {
+    NodeSelector(List<RemoteNode> nodes) {
         this.nodes = nodes;
     }
 
     /** Returns whether nothing speaks against sending {@code call} to {@code node}, apart from its load. */
-    static boolean isAvailable(Node node, Call call, long nowNanos) {
+    static boolean isAvailable(RemoteNode node, Call call, long nowNanos) {
         return node.isResponsive()
                 && node.hasCapacity(call)
                 && node.getHealth().getRecentRefusalCount() == 0
@@ -37,15 +37,15 @@ final class NodeSelector {
 
     /** Returns null if {@code call} should wait. If the best node has no connection, it gets one for later calls. */
     @Nullable
-    Node selectNode(Call call, List<Node> group, long nowNanos) {
-        int groupIndex = group.size() > 1 && popularNamespaces.recordRecall(call.namespaceHash)
+    RemoteNode selectNode(Call call, List<RemoteNode> group, long nowNanos) {
+        int groupIndex = group.size() > 1 && hotNamespaces.recordRecall(call.namespaceHash)
                 ? findLeastLoadedIndex(group, nowNanos)
                 : (int) (((call.namespaceHash >>> Integer.SIZE) * group.size()) >>> Integer.SIZE);
-        Node owner = group.get(groupIndex);
+        RemoteNode owner = group.get(groupIndex);
         int ownerPenalty = drawFailurePenalty(owner, nowNanos);
-        Node preferred = ownerPenalty == 0 ? owner : selectSubstitute(call, group, groupIndex);
-        Node best = null;
-        Node bestUnconnected = null;
+        RemoteNode preferred = ownerPenalty == 0 ? owner : selectSubstitute(call, group, groupIndex);
+        RemoteNode best = null;
+        RemoteNode bestUnconnected = null;
         int lowestCost = Integer.MAX_VALUE;
         int lowestUnconnectedCost = Integer.MAX_VALUE;
         int bestFailurePenalty = 0;
@@ -55,11 +55,11 @@ final class NodeSelector {
         int nodeCount = nodes.size();
         int firstIndex = nodes.indexOf(preferred);
         for (int i = firstIndex; i < firstIndex + nodeCount; i++) {
-            Node node = nodes.get(i < nodeCount ? i : i - nodeCount);
+            RemoteNode node = nodes.get(i < nodeCount ? i : i - nodeCount);
             int failurePenalty = node.equals(owner) ? ownerPenalty : drawFailurePenalty(node, nowNanos);
             int cost = computeCost(node, call, i == firstIndex, nowNanos) + failurePenalty;
             boolean hasCapacity = node.hasCapacity(call);
-            if (i == firstIndex && cost <= AFFINITY_BONUS && hasCapacity) {
+            if (i == firstIndex && cost <= NON_PREFERRED_PENALTY && hasCapacity) {
                 return node;
             }
             hasUsableNode |= failurePenalty < DRAIN_PENALTY || node.isConnectingFirstTime();
@@ -86,11 +86,11 @@ final class NodeSelector {
         return call.write || hasHealthyCapacity || !hasHealthyNode ? best : null;
     }
 
-    private static int findLeastLoadedIndex(List<Node> group, long nowNanos) {
+    private static int findLeastLoadedIndex(List<RemoteNode> group, long nowNanos) {
         int bestIndex = 0;
         int lowestLoad = Integer.MAX_VALUE;
         for (int index = 0; index < group.size(); index++) {
-            Node node = group.get(index);
+            RemoteNode node = group.get(index);
             int load = node.getRecallLoad() + (node.getHealth().isRecovering(nowNanos) ? RECOVERY_PENALTY : 0);
             if (load < lowestLoad && node.isResponsive()) {
                 bestIndex = index;
@@ -100,15 +100,15 @@ final class NodeSelector {
         return bestIndex;
     }
 
-    private static int drawFailurePenalty(Node node, long nowNanos) {
+    private static int drawFailurePenalty(RemoteNode node, long nowNanos) {
         return node.getHealth().drawFailurePenalty(nowNanos)
                 + (node.getProximity() == Proximity.DRAINED ? DRAIN_PENALTY : 0)
                 + (node.isViable(nowNanos) ? 0 : SILENCE_PENALTY);
     }
 
-    private static int computeCost(Node node, Call call, boolean isPreferred, long nowNanos) {
+    private static int computeCost(RemoteNode node, Call call, boolean isPreferred, long nowNanos) {
         int load = call.namespaceScans == null ? node.getRecallLoad() : SLOW_SCAN_LOAD * node.getSlowScanCount();
-        return (isPreferred ? load : load + load / 2 + AFFINITY_BONUS)
+        return (isPreferred ? load : load + load / 2 + NON_PREFERRED_PENALTY)
                 + (isPreferred || node.getProximity().isNear() ? 0 : DISTANCE_PENALTY)
                 + node.getHealth().getRecentRefusalCount()
                 + node.getHealth().getOverloadPenalty(nowNanos)
@@ -118,13 +118,13 @@ final class NodeSelector {
     }
 
     /** A retry prefers another node, but not a drained one while the previous node is usable. */
-    private static boolean isAvoided(Node node, Node previous, long nowNanos) {
+    private static boolean isAvoided(RemoteNode node, RemoteNode previous, long nowNanos) {
         return node.equals(previous)
                 || (node.getProximity() == Proximity.DRAINED && drawFailurePenalty(previous, nowNanos) < DRAIN_PENALTY);
     }
 
     /** The namespaces of a failed or returning node are divided among the others, so that each is cached only once. */
-    private static Node selectSubstitute(Call call, List<Node> group, int ownerIndex) {
+    private static RemoteNode selectSubstitute(Call call, List<RemoteNode> group, int ownerIndex) {
         int size = group.size();
         return group.get(size == 1 ? 0 : (ownerIndex + 1 + Math.floorMod((int) call.namespaceHash, size - 1)) % size);
     }

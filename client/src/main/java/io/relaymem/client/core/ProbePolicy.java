@@ -20,13 +20,13 @@ final class ProbePolicy {
     private static final long PROBE_ALL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MEDIAN_STEP_DIVISOR = 128;
 
-    private final List<Node> nodes;
+    private final List<RemoteNode> nodes;
     private final ProbeBackoff backoff;
     private final MovingMedian probeLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
     private final MovingMedian leaderRecallLatency = new MovingMedian(0, MEDIAN_STEP_DIVISOR);
 
     /** The node that last reported as the leader. */
-    private @Nullable Node leader;
+    private @Nullable RemoteNode leader;
 
     private long leaderContextHash;
     private int majority;
@@ -37,7 +37,7 @@ final class ProbePolicy {
     private long probeAllEndNanos;
     private int recallCount;
 
-    ProbePolicy(List<Node> nodes, long nowNanos) {
+    ProbePolicy(List<RemoteNode> nodes, long nowNanos) {
         this.nodes = nodes;
         backoff = new ProbeBackoff(nowNanos);
         leaderExclusionEndNanos = nowNanos;
@@ -58,7 +58,7 @@ final class ProbePolicy {
     /** Recomputes whether a majority reports, and the round trip to the nearest one. Addresses of one node count once. */
     private void updateReachability() {
         majorityReachable = false;
-        for (Node node : nodes) {
+        for (RemoteNode node : nodes) {
             ReportHeader header = node.getReporter().findUsableHeader();
             long candidateNanos = node.getReporter().getRoundTripNanos();
             if (header != null
@@ -73,7 +73,7 @@ final class ProbePolicy {
 
     private int countReportersWithin(long maxRoundTripNanos) {
         int nodeIdMask = 0;
-        for (Node node : nodes) {
+        for (RemoteNode node : nodes) {
             ReportHeader header = node.getReporter().findUsableHeader();
             if (header != null && node.getReporter().getRoundTripNanos() <= maxRoundTripNanos) {
                 nodeIdMask |= 1 << header.nodeId();
@@ -107,13 +107,13 @@ final class ProbePolicy {
     }
 
     @Nullable
-    Node findUsableLeader() {
+    RemoteNode findUsableLeader() {
         return leader != null && leader.getReporter().isUsable() ? leader : null;
     }
 
     /** Returns the node that should serve {@code call}, if any. The leader's results are never outdated. */
     @Nullable
-    Node selectNode(Call call, boolean isRateHigh, long nowNanos) {
+    RemoteNode selectNode(Call call, boolean isRateHigh, long nowNanos) {
         if (call.outdatedAttempt != null && call.repeatCount == 1 && !isNetworkSlow()) {
             return call.lastNode;
         }
@@ -133,10 +133,10 @@ final class ProbePolicy {
      * Adds the nodes to probe to {@code targets}: the leader, the nodes that get a packet anyway, and
      * the fastest others up to a majority. {@code recallNode} serves all recalls of the round, and reports with them.
      */
-    void selectTargets(List<Node> targets, @Nullable Node recallNode, long timeoutNanos, long nowNanos) {
+    void selectTargets(List<RemoteNode> targets, @Nullable RemoteNode recallNode, long timeoutNanos, long nowNanos) {
         boolean probesAll = probeAllEndNanos - nowNanos > 0;
         int timelyCount = recallNode == null ? 0 : 1;
-        for (Node node : nodes) {
+        for (RemoteNode node : nodes) {
             if (isCandidate(node, recallNode)
                     && (probesAll || node.getOutput().hasUnsentBytes() || node.equals(leader))) {
                 targets.add(node);
@@ -146,17 +146,17 @@ final class ProbePolicy {
         for (; timelyCount < majority; timelyCount++) {
             addFastestCandidate(targets, recallNode);
         }
-        for (Node node : nodes) {
+        for (RemoteNode node : nodes) {
             if (!targets.contains(node)) {
                 node.getReporter().decayLatency();
             }
         }
     }
 
-    private void addFastestCandidate(List<Node> targets, @Nullable Node recallNode) {
-        Node fastest = null;
+    private void addFastestCandidate(List<RemoteNode> targets, @Nullable RemoteNode recallNode) {
+        RemoteNode fastest = null;
         long lowestNanos = Long.MAX_VALUE;
-        for (Node node : nodes) {
+        for (RemoteNode node : nodes) {
             long latencyNanos = node.getReporter().getLastLatencyNanos();
             if (latencyNanos < lowestNanos && isCandidate(node, recallNode) && !targets.contains(node)) {
                 fastest = node;
@@ -168,23 +168,23 @@ final class ProbePolicy {
         }
     }
 
-    private static boolean isCandidate(Node node, @Nullable Node recallNode) {
+    private static boolean isCandidate(RemoteNode node, @Nullable RemoteNode recallNode) {
         return node.getReporter().isUsable() && !node.equals(recallNode);
     }
 
-    void recordReport(Node node, ReportHeader header, long latencyNanos, long nowNanos) {
+    void recordReport(RemoteNode node, ReportHeader header, long latencyNanos, long nowNanos) {
         recordRole(node, header, nowNanos);
         probeLatency.addSample(latencyNanos);
     }
 
-    void recordResult(Node node, ReportHeader header, long latencyNanos, long nowNanos) {
+    void recordResult(RemoteNode node, ReportHeader header, long latencyNanos, long nowNanos) {
         recordRole(node, header, nowNanos);
         if (header.leader()) {
             leaderRecallLatency.addSample(latencyNanos);
         }
     }
 
-    private void recordRole(Node node, ReportHeader header, long nowNanos) {
+    private void recordRole(RemoteNode node, ReportHeader header, long nowNanos) {
         if (header.leader() != node.equals(leader)) {
             leader = header.leader() ? node : null;
         }
@@ -195,7 +195,7 @@ final class ProbePolicy {
     }
 
     /** A paused leader must not attract recalls until it counts as silent. */
-    void recordOverdueRecall(Node node, long nowNanos) {
+    void recordOverdueRecall(RemoteNode node, long nowNanos) {
         if (node.equals(leader)) {
             leaderExclusionEndNanos = nowNanos + LEADER_EXCLUSION_NANOS;
         }

@@ -16,10 +16,10 @@ final class ProbeRound implements SentCommand {
     private static final byte[] EMPTY = {};
 
     /** The results that wait for this round's reports. */
-    final ArrayDeque<HeldResult> heldResults = new ArrayDeque<>();
+    final ArrayDeque<UnconfirmedResult> heldResults = new ArrayDeque<>();
 
     /** The nodes that have yet to answer. */
-    final List<Node> pendingNodes = new ArrayList<>();
+    final List<RemoteNode> pendingNodes = new ArrayList<>();
 
     private final long sentNanos;
     private final ProbeMode mode;
@@ -29,7 +29,7 @@ final class ProbeRound implements SentCommand {
     private boolean expired;
 
     /** The usable nodes that get the probe only if it becomes overdue, and the command for them. */
-    private List<Node> standbyNodes = List.of();
+    private List<RemoteNode> standbyNodes = List.of();
 
     private byte[] command = EMPTY;
     private boolean hedged;
@@ -55,11 +55,11 @@ final class ProbeRound implements SentCommand {
         return lastSentNanos;
     }
 
-    long getSentNanos(Node node) {
+    long getSentNanos(RemoteNode node) {
         return hedged && standbyNodes.contains(node) ? lastSentNanos : sentNanos;
     }
 
-    void setStandbyNodes(List<Node> nodes, OutputBuffer encodedCommand) {
+    void setStandbyNodes(List<RemoteNode> nodes, OutputBuffer encodedCommand) {
         standbyNodes = nodes;
         command = Arrays.copyOf(encodedCommand.getArray(), encodedCommand.getLength());
     }
@@ -81,7 +81,7 @@ final class ProbeRound implements SentCommand {
         if (hedged || !expectsReports()) {
             return false;
         }
-        List<Node> targets = standbyNodes.stream()
+        List<RemoteNode> targets = standbyNodes.stream()
                 .filter(node -> node.getReporter().isUsable())
                 .toList();
         if (targets.isEmpty()) {
@@ -159,7 +159,7 @@ final class ProbeRound implements SentCommand {
     }
 
     /** Returns whether the probe to {@code node} has timed out. */
-    boolean isOverdue(Node node) {
+    boolean isOverdue(RemoteNode node) {
         return expired || getSentNanos(node) != lastSentNanos;
     }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Groups the linearizable recalls of one event-loop iteration into a round, and sends that round's probes. */
 final class ProbeSender {
-    private final List<Node> nodes;
+    private final List<RemoteNode> nodes;
     private final ProbePolicy policy;
     private final HedgePolicy hedgePolicy;
     private final ProbeNamespaces namespaces = new ProbeNamespaces();
@@ -24,16 +24,16 @@ final class ProbeSender {
     private @Nullable ProbeRound openRound;
 
     /** The node that serves all recalls of {@link #openRound}; null if several do. */
-    private @Nullable Node recallNode;
+    private @Nullable RemoteNode recallNode;
 
-    ProbeSender(List<Node> nodes, ProbePolicy policy, HedgePolicy hedgePolicy) {
+    ProbeSender(List<RemoteNode> nodes, ProbePolicy policy, HedgePolicy hedgePolicy) {
         this.nodes = nodes;
         this.policy = policy;
         this.hedgePolicy = hedgePolicy;
     }
 
     /** Returns the next attempt of {@code call}. A recall that {@code node} and a majority can report on joins the round. */
-    Attempt createAttempt(Call call, Node node, long nowNanos) {
+    Attempt createAttempt(Call call, RemoteNode node, long nowNanos) {
         if (!call.path.usesProbes()) {
             return new Attempt(call, nowNanos);
         }
@@ -74,7 +74,7 @@ final class ProbeSender {
 
     private void addStandbyNodes(ProbeRound round) {
         if (round.pendingNodes.size() < nodes.size()) {
-            List<Node> standbyNodes = new ArrayList<>(nodes);
+            List<RemoteNode> standbyNodes = new ArrayList<>(nodes);
             standbyNodes.removeIf(node -> round.pendingNodes.contains(node) || node.equals(recallNode));
             round.setStandbyNodes(standbyNodes, command);
         }
@@ -88,7 +88,7 @@ final class ProbeSender {
 
     /** Sends a probe without namespaces to each connected node that is not known to report. */
     void detectReporters(long nowNanos) {
-        for (Node node : nodes) {
+        for (RemoteNode node : nodes) {
             if (node.getReporter().needsDetection(nowNanos) && node.isResponsive()) {
                 ProbeRound round = new ProbeRound(nowNanos, ProbeMode.ONCE);
                 round.pendingNodes.add(node);
@@ -101,7 +101,7 @@ final class ProbeSender {
         round.reserveReports(names.size());
         command.truncate(0);
         RespEncoder.encodeProbe(names, command);
-        for (Node node : round.pendingNodes) {
+        for (RemoteNode node : round.pendingNodes) {
             node.sendProbe(round, command.getArray(), command.getLength());
         }
     }
@@ -134,7 +134,7 @@ final class ProbeSender {
                 && (sentRounds.getFirst().pendingNodes.isEmpty()
                         || nowNanos - sentRounds.getFirst().getLastSentNanos() > timeoutNanos)) {
             ProbeRound round = sentRounds.removeFirst();
-            for (Node node : round.pendingNodes) {
+            for (RemoteNode node : round.pendingNodes) {
                 node.getReporter().recordTimeout();
             }
             if (!round.pendingNodes.isEmpty() && round.tryHedge(nowNanos)) {

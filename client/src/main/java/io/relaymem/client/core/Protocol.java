@@ -73,6 +73,6 @@ public interface Protocol {
 
         void onRedirected(long sequence, String target);
 
-        void onRefused(long sequence, Refusal refusal);
+        void onRefused(long sequence, AttemptError refusal);
     }
 }

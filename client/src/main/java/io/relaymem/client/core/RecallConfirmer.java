@@ -24,7 +24,7 @@ final class RecallConfirmer {
         this.router = router;
     }
 
-    void onResult(Attempt attempt, Node node, RecallReply reply) {
+    void onResult(Attempt attempt, RemoteNode node, RecallReply reply) {
         ProbeRound round = attempt.round();
         if (round == null) {
             deliverResult(attempt, node, reply);
@@ -35,11 +35,11 @@ final class RecallConfirmer {
         if (!tryResolveResult(round, attempt, node, reply)) {
             RecallReply copy = replyPool.isEmpty() ? new RecallReply() : replyPool.removeLast();
             copy.copyFrom(reply);
-            round.heldResults.add(new HeldResult(attempt, node, copy));
+            round.heldResults.add(new UnconfirmedResult(attempt, node, copy));
         }
     }
 
-    void onReport(ProbeRound round, Node node, ReportHeader header, byte[] input, int offset) {
+    void onReport(ProbeRound round, RemoteNode node, ReportHeader header, byte[] input, int offset) {
         // The time of the iteration's first event would understate the round trip.
         long nowNanos = core.readClock();
         node.getReporter().recordReport(header, nowNanos - round.getSentNanos(node), round.isOverdue(node), nowNanos);
@@ -49,7 +49,7 @@ final class RecallConfirmer {
         resolveHeldResults(round);
     }
 
-    void onProbeFailed(ProbeRound round, Node node, Refusal refusal) {
+    void onProbeFailed(ProbeRound round, RemoteNode node, AttemptError refusal) {
         node.getReporter().recordFailure(refusal.code().isRetryable(), core.getNowNanos());
         round.pendingNodes.remove(node);
         resolveHeldResults(round);
@@ -62,7 +62,7 @@ final class RecallConfirmer {
 
     private void resolveHeldResults(ProbeRound round) {
         for (int remaining = round.heldResults.size(); remaining > 0; remaining--) {
-            HeldResult held = round.heldResults.removeFirst();
+            UnconfirmedResult held = round.heldResults.removeFirst();
             if (!tryResolveResult(round, held.attempt(), held.node(), held.reply())) {
                 round.heldResults.addLast(held);
             } else if (replyPool.size() < MAX_POOLED_COUNT && held.reply().getBytes().length <= MAX_POOLED_BYTES) {
@@ -72,7 +72,7 @@ final class RecallConfirmer {
     }
 
     /** Delivers or discards {@code reply}, or returns false if it must wait for further reports. */
-    private boolean tryResolveResult(ProbeRound round, Attempt attempt, Node node, RecallReply reply) {
+    private boolean tryResolveResult(ProbeRound round, Attempt attempt, RemoteNode node, RecallReply reply) {
         if (attempt.call().finished) {
             return true;
         }
@@ -104,7 +104,7 @@ final class RecallConfirmer {
      * now. New reports would name newer writes. The leader is next, and then the barrier. Without a leader, the
      * writes may be undecided, and only the barrier waits for the election.
      */
-    private void repeatRecall(Attempt attempt, Node node, boolean hasSufficientReports) {
+    private void repeatRecall(Attempt attempt, RemoteNode node, boolean hasSufficientReports) {
         Call call = attempt.call();
         if (call.isSuperseded(node)) {
             return;
@@ -119,7 +119,7 @@ final class RecallConfirmer {
         core.repeatRecall(call);
     }
 
-    private void deliverResult(Attempt attempt, Node node, RecallReply reply) {
+    private void deliverResult(Attempt attempt, RemoteNode node, RecallReply reply) {
         Call call = attempt.call();
         if (core.finishCall(call)) {
             router.onRecallDelivered(attempt);

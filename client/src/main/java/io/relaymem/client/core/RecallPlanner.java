@@ -25,9 +25,9 @@ final class RecallPlanner {
     private static final int MIN_LATENCY_GROWTH_DIVISOR = 4_096;
     private static final int MIN_SAMPLE_COUNT = 16;
 
-    private final List<Node> nodes;
+    private final List<RemoteNode> nodes;
     private final NodeRanking ranking;
-    private final RoundTripSurvey survey;
+    private final RoundTripSampler roundTripSampler;
     private final ProbeThrottle throttle;
     private final boolean alwaysProbes;
     private final boolean mayProbe;
@@ -38,10 +38,10 @@ final class RecallPlanner {
     private long minPrimaryLatencyNanos = Integer.MAX_VALUE;
     private long sampleCount;
 
-    RecallPlanner(ClientCore core, List<Node> nodes, NodeRanking ranking, long nowNanos) {
+    RecallPlanner(ClientCore core, List<RemoteNode> nodes, NodeRanking ranking, long nowNanos) {
         this.nodes = nodes;
         this.ranking = ranking;
-        survey = new RoundTripSurvey(core, nodes, nowNanos);
+        roundTripSampler = new RoundTripSampler(core, nodes, nowNanos);
         throttle = new ProbeThrottle(nowNanos);
         mayProbe = core.getProtocol().usesProbes();
         alwaysProbes = mayProbe && core.getOptions().probeUse() == ProbeUse.ALWAYS;
@@ -50,11 +50,11 @@ final class RecallPlanner {
     void recordRequest(Call call, long nowNanos) {
         rate.recordRequest(nowNanos);
         if (!call.write && !ranking.isByZone() && !rate.isVeryHigh(nowNanos)) {
-            survey.recordRecall(nowNanos);
+            roundTripSampler.recordRecall(nowNanos);
         }
     }
 
-    void updateRanks(@Nullable Node leader, long nowNanos) {
+    void updateRanks(@Nullable RemoteNode leader, long nowNanos) {
         ranking.updateRanks(leader, /* usesRoundTrips= */ !rate.isVeryHigh(nowNanos), nowNanos);
     }
 
@@ -67,7 +67,7 @@ final class RecallPlanner {
     }
 
     /** Connects to the nodes that probes or a high rate need. Any other is connected when a request selects it. */
-    void requireConnections(@Nullable Node leader, long nowNanos) {
+    void requireConnections(@Nullable RemoteNode leader, long nowNanos) {
         if (isRateHigh()) {
             ranking.requireConnections(nodes.size(), nowNanos);
         } else if (mayUseProbes()) {
@@ -79,7 +79,7 @@ final class RecallPlanner {
     }
 
     /** Returns the nodes among which the next recall should be served. */
-    List<Node> drawNodes() {
+    List<RemoteNode> drawNodes() {
         if (farSplit.drawAlternative() && !ranking.getFarNodes().isEmpty()) {
             return ranking.getFarNodes();
         }

@@ -115,15 +115,15 @@ final class RespReplies {
         return lastHeader;
     }
 
-    static Refusal parseError(String line) {
+    static AttemptError parseError(String line) {
         String[] parts = line.split(" ", 3);
         ErrorCode code = parts.length == 3 ? CODES_BY_NAME.get(parts[1]) : null;
         if (code == null) {
             boolean unauthenticated = line.startsWith("NOAUTH") || line.startsWith("WRONGPASS");
-            return new Refusal(unauthenticated ? ErrorCode.UNAUTHENTICATED : ErrorCode.INVALID_ARGUMENT, line, 0);
+            return new AttemptError(unauthenticated ? ErrorCode.UNAUTHENTICATED : ErrorCode.INVALID_ARGUMENT, line, 0);
         }
         Matcher hint = RETRY_AFTER.matcher(line);
-        return new Refusal(code, parts[2], hint.find() ? Long.parseLong(hint.group(1)) : 0);
+        return new AttemptError(code, parts[2], hint.find() ? Long.parseLong(hint.group(1)) : 0);
     }
 
     private static void decodeMemory(RespReader reader, RecallReply reply) throws IncompleteInputException {

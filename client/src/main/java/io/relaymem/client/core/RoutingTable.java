@@ -25,7 +25,7 @@ final class RoutingTable {
     private final ClientCore core;
     private final ClusterRouter[] routersBySlot = new ClusterRouter[HashSlots.SLOT_COUNT];
     private final Map<String, ClusterRouter> routersByKey = new HashMap<>();
-    private final Map<InetSocketAddress, Node> nodesByAddress = new HashMap<>();
+    private final Map<InetSocketAddress, RemoteNode> nodesByAddress = new HashMap<>();
 
     /** A former leader redirects all its held writes at once, and parsing an address may need DNS. */
     private final Map<String, CompletableFuture<InetSocketAddress>> redirectAddresses = new HashMap<>();
@@ -37,7 +37,7 @@ final class RoutingTable {
         this.core = core;
     }
 
-    Collection<Node> getNodes() {
+    Collection<RemoteNode> getNodes() {
         return nodesByAddress.values();
     }
 
@@ -86,7 +86,7 @@ final class RoutingTable {
 
     /** A node that still answers stays, because the layout may be old, unless its whole cluster has another key now. */
     private void removeOutdatedNodes(Map<InetSocketAddress, ClusterRouter> listedRouters) {
-        for (Node node : List.copyOf(nodesByAddress.values())) {
+        for (RemoteNode node : List.copyOf(nodesByAddress.values())) {
             ClusterRouter router = node.getRouter();
             ClusterRouter listedRouter = listedRouters.get(node.getAddress());
             if (!router.equals(listedRouter)
@@ -97,7 +97,7 @@ final class RoutingTable {
         }
     }
 
-    private Node findOrAddNode(InetSocketAddress address, ClusterRouter router, long nowNanos) {
+    private RemoteNode findOrAddNode(InetSocketAddress address, ClusterRouter router, long nowNanos) {
         return nodesByAddress.computeIfAbsent(address, _ -> router.addNode(address, nowNanos));
     }
 
@@ -106,8 +106,8 @@ final class RoutingTable {
      * should wait for the next layout. An address that no layout lists is finally taken for one of the source's cluster.
      */
     @Nullable
-    Node followRedirect(Call call, Node source, InetSocketAddress address, long nowNanos) {
-        Node target = nodesByAddress.get(address);
+    RemoteNode followRedirect(Call call, RemoteNode source, InetSocketAddress address, long nowNanos) {
+        RemoteNode target = nodesByAddress.get(address);
         if ((target == null || !target.getRouter().equals(source.getRouter())) && core.tryRefreshLayoutFrom(source)) {
             if (firstRedirectNanosByTarget.size() == MAX_CACHED_TARGET_COUNT) {
                 firstRedirectNanosByTarget.clear();
@@ -160,8 +160,8 @@ final class RoutingTable {
         String name = Addresses.formatAddress(address);
         return nodesByAddress.values().stream()
                 .filter(node -> Addresses.formatAddress(node.getAddress()).equals(name))
-                .max(Comparator.comparing(Node::isResponsive))
-                .map(Node::getAddress)
+                .max(Comparator.comparing(RemoteNode::isResponsive))
+                .map(RemoteNode::getAddress)
                 .orElse(address);
     }
 }

@@ -21,8 +21,8 @@ final class SlowNamespaces {
     /** Exceeds an election after the leader's connections have closed. */
     private static final long ELECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    static final Refusal QUEUED =
-            new Refusal(ErrorCode.OVERLOADED, "the namespace gets more slow scans than the nodes can serve", 0);
+    static final AttemptError QUEUED =
+            new AttemptError(ErrorCode.OVERLOADED, "the namespace gets more slow scans than the nodes can serve", 0);
 
     /** A namespace has one of two adjacent slots. */
     private final @Nullable NamespaceScans[] slots = new NamespaceScans[SLOT_COUNT];
@@ -31,7 +31,7 @@ final class SlowNamespaces {
     private final ArrayDeque<NamespaceScans> backlog = new ArrayDeque<>();
 
     private final HedgePolicy hedgePolicy;
-    private final List<Node> nodes;
+    private final List<RemoteNode> nodes;
     private long electionEndNanos;
 
     static {
@@ -39,7 +39,7 @@ final class SlowNamespaces {
         var _ = new NamespaceScans(0, 0);
     }
 
-    SlowNamespaces(List<Node> nodes, HedgePolicy hedgePolicy, long nowNanos) {
+    SlowNamespaces(List<RemoteNode> nodes, HedgePolicy hedgePolicy, long nowNanos) {
         electionEndNanos = nowNanos;
         this.nodes = nodes;
         this.hedgePolicy = hedgePolicy;

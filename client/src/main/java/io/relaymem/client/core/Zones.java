@@ -42,11 +42,11 @@ record Zones(Map<String, String> zonesByAddress, Set<String> drainedZones) {
         return new Zones(merged, newer.drainedZones);
     }
 
-    boolean isInZone(Node node, @Nullable String zone) {
+    boolean isInZone(RemoteNode node, @Nullable String zone) {
         return zone != null && zone.equals(zonesByAddress.get(node.getName()));
     }
 
-    boolean isDrained(Node node) {
+    boolean isDrained(RemoteNode node) {
         String zone = zonesByAddress.getOrDefault(node.getName(), "");
         return !zone.isEmpty() && drainedZones.contains(zone);
     }

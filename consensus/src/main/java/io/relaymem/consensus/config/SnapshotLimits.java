@@ -3,10 +3,10 @@ package io.relaymem.consensus.config;
 /**
  * When snapshots are taken, and how much log a node holds in memory.
  *
- * @param minBytes the log growth that starts a snapshot at this node's turn
+ * @param minBytes the log growth that starts a snapshot at this node's scheduled time
  * @param maxBytes the log growth that starts a snapshot at once; also the most that is retained, below the snapshot,
  *     for a lagging peer
- * @param intervalMs the period in which each node has one turn; with 0, it is always every node's turn
+ * @param intervalMs the period in which each node has one scheduled time; with 0, a snapshot is always due
  * @param maxLogBytes the committed entries, not yet covered by a snapshot, at which writes are refused
  * @param compactionIntervalMs the period in which each node erases forgotten data from its files; 0 for never
  */

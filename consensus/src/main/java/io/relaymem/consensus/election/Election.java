@@ -63,7 +63,7 @@ public final class Election {
     private int grantorMask;
 
     /** Whether that pre-vote has revealed a higher epoch, for whose candidate this node waits unless all reachable voters grant. */
-    private boolean isAwaitingRival;
+    private boolean isAwaitingOtherCandidate;
 
     public Election(
             ReplicaState state, ElectionRules rules, Leader leader, StepDuration stepDuration, PeerTable peers) {
@@ -168,7 +168,7 @@ public final class Election {
     }
 
     public void onPreVote(int candidateId, Message.PreVote request) {
-        if (state.isRefusing(layer)) {
+        if (state.isLayerSealed(layer)) {
             return;
         }
         long nowNanos = context.getNowNanos();
@@ -196,23 +196,26 @@ public final class Election {
     }
 
     public void onPreVoteReply(int nodeId, Message.PreVoteReply reply) {
-        if ((preVotes == null && !isAwaitingRival) || reply.roundId() != preVoteId || state.isRefusing(layer)) {
+        if ((preVotes == null && !isAwaitingOtherCandidate)
+                || reply.roundId() != preVoteId
+                || state.isLayerSealed(layer)) {
             return;
         }
         grantorMask |= reply.granted() ? 1 << nodeId : 0;
 
         if (preVotes == null) {
             state.observeEpoch(layer, reply.epoch());
-            campaignIfUnopposed();
+            campaignIfNoOtherCandidate();
             return;
         }
-        boolean revealsRival = reply.epoch() > state.getEpoch(layer) && electionCount > ELECTIONS_WITHOUT_BACKOFF;
+        boolean indicatesOtherCandidate =
+                reply.epoch() > state.getEpoch(layer) && electionCount > ELECTIONS_WITHOUT_BACKOFF;
         state.observeEpoch(layer, reply.epoch());
-        if (revealsRival) {
+        if (indicatesOtherCandidate) {
             // Its request still waits for an fsync. A higher epoch would depose it, and be deposed in the same way.
             supportCandidate(ClusterView.NO_NODE, timeouts.electionNanos() / 2);
-            isAwaitingRival = true;
-            campaignIfUnopposed();
+            isAwaitingOtherCandidate = true;
+            campaignIfNoOtherCandidate();
         } else if (reply.granted()) {
             preVotes.add(nodeId, reply.status());
             if (preVotes.isReached()) {
@@ -222,7 +225,7 @@ public final class Election {
     }
 
     public void onRequest(Envelope envelope, Message.RoundRequest request) {
-        if (state.isRefusing(layer)) {
+        if (state.isLayerSealed(layer)) {
             return;
         }
         int candidateId = envelope.sender();
@@ -241,8 +244,8 @@ public final class Election {
         QuorumRound.sendReply(state, candidateId, request, granted);
     }
 
-    /** A candidate refuses pre-votes while it awaits its round, so the rival has given up or is unreachable. */
-    private void campaignIfUnopposed() {
+    /** A candidate refuses pre-votes while it awaits its round, so the other candidate has given up or is unreachable. */
+    private void campaignIfNoOtherCandidate() {
         Membership membership = context.getMembership();
 
         if (coversReachableVoters(grantorMask)
@@ -260,7 +263,7 @@ public final class Election {
     private void startPreVote() {
         grantorMask = 0;
 
-        isAwaitingRival = false;
+        isAwaitingOtherCandidate = false;
         preVoteId = context.ports().random().nextLong();
         preVotes = new Quorum(context.getMembership());
         context.broadcast(
@@ -300,7 +303,7 @@ public final class Election {
         supportNode(nodeId, durationNanos + backoffNanos + stepDuration.getRoundAllowanceNanos());
     }
 
-    /** A winner that a late rival deposes at once does not show that the nodes wait long enough. */
+    /** A winner that a late candidate deposes at once does not show that the nodes wait long enough. */
     private void resetBackoff() {
         if (context.getNowNanos() - lastElectionNanos > 2 * timeouts.getContactNanos()) {
             electionCount = 0;
@@ -314,7 +317,7 @@ public final class Election {
         campaignNanos = supportEndNanos + rules.getCampaignDelayNanos() + jitterNanos;
         preVotes = null;
         hasAwaitedCandidate = false;
-        isAwaitingRival = false;
+        isAwaitingOtherCandidate = false;
         remainingFastRetryCount = 0;
     }
 

@@ -22,7 +22,7 @@ public final class LeaseRules implements ElectionRules {
 
     @Override
     public boolean canCampaign() {
-        return !state.isRefusing(Layer.LEGACY);
+        return !state.isLayerSealed(Layer.LEGACY);
     }
 
     @Override

@@ -268,9 +268,9 @@ public final class EntryLog {
         if (chunks.get(high).firstIndex <= index) {
             return chunks.get(high);
         }
-        LogChunk guess = chunks.get(Math.min(lastFoundChunk, high));
-        if (guess.firstIndex <= index && index <= guess.getLastIndex()) {
-            return guess;
+        LogChunk cachedChunk = chunks.get(Math.min(lastFoundChunk, high));
+        if (cachedChunk.firstIndex <= index && index <= cachedChunk.getLastIndex()) {
+            return cachedChunk;
         }
         int low = 0;
         while (low < high) {

@@ -159,7 +159,7 @@ public sealed interface Message {
      * @param comparedIndex the {@code appliedIndex} of the receiver's last report that found the sender without an apply backlog,
      *     or {@link #NOT_COMPARED}
      * @param hasLeader whether the sender knows a leader of the layer that continues its history
-     * @param hearsReceiver whether the sender has a recent report of the receiver
+     * @param hasReceiverReport whether the sender has a recent report of the receiver
      */
     record PeerReport(
             DiskStatus legacyStatus,
@@ -175,7 +175,7 @@ public sealed interface Message {
             boolean logFull,
             boolean mayLead,
             boolean hasLeader,
-            boolean hearsReceiver)
+            boolean hasReceiverReport)
             implements Message {
         public static final long NOT_COMPARED = -1;
 

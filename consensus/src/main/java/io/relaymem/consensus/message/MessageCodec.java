@@ -189,7 +189,7 @@ public final class MessageCodec {
                         .putBoolean(report.logFull())
                         .putBoolean(report.mayLead())
                         .putBoolean(report.hasLeader())
-                        .putBoolean(report.hearsReceiver());
+                        .putBoolean(report.hasReceiverReport());
             case Message.PreVote request ->
                 out.putEnum(Tag.PRE_VOTE)
                         .putEnum(request.layer())

@@ -73,7 +73,7 @@ public final class ForkDetector {
     private boolean confirmsHistory(Message message) {
         return message instanceof Message.PeerReport report
                 && report.legacyStatus() == DiskStatus.CURRENT
-                && report.hearsReceiver()
+                && report.hasReceiverReport()
                 && report.echo().receiverIncarnation() == context.incarnation()
                 && report.comparedIndex() >= requiredIndex;
     }

@@ -35,7 +35,7 @@ public final class Follower {
 
     /** Follows the sender of {@code envelope} and returns true, unless its epoch is old or the seal forbids it. */
     public boolean acceptLeader(Envelope envelope, Layer layer, long epoch) {
-        if (state.isRefusing(layer) || epoch < state.getEpoch(layer)) {
+        if (state.isLayerSealed(layer) || epoch < state.getEpoch(layer)) {
             return false;
         }
         state.observeEpoch(layer, epoch);
@@ -85,7 +85,7 @@ public final class Follower {
             return;
         }
         for (Layer layer : Layer.values()) {
-            if (state.getLayer(layer).getLeaderId() == nodeId && !state.isRefusing(layer)) {
+            if (state.getLayer(layer).getLeaderId() == nodeId && !state.isLayerSealed(layer)) {
                 leaderContactListener.accept(layer);
                 if (!state.getSyncQueue().isStalled()) {
                     context.send(

@@ -109,7 +109,7 @@ public final class Leader {
     }
 
     public void onReply(Envelope envelope, Message.AppendReply reply) {
-        if (state.isRefusing(layer)) {
+        if (state.isLayerSealed(layer)) {
             return;
         }
         state.observeEpoch(layer, reply.epoch());

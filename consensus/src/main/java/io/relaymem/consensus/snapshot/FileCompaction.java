@@ -36,7 +36,7 @@ final class FileCompaction {
     private final ReplicaContext context;
     private final CompactionStore store;
     private final ChunkServer server;
-    private final Turns turns;
+    private final StaggeredSchedule schedule;
     private final List<Consumer<@Nullable String>> waitingRequests = new ArrayList<>();
     private List<Consumer<@Nullable String>> runningRequests = List.of();
     private Step step = Step.IDLE;
@@ -66,10 +66,10 @@ final class FileCompaction {
         this.state = state;
         this.context = state.getContext();
         this.store = context.ports().compaction();
-        this.turns = new Turns(context.getLimits().snapshots().compactionIntervalMs(), context);
+        this.schedule = new StaggeredSchedule(context.getLimits().snapshots().compactionIntervalMs(), context);
         this.quarantineCheckNanos = context.getNowNanos();
         this.erasedIndex = store.getStoredErasedIndex();
-        // Without a stored time, only a disk that has received no entry is known not to have missed its turn.
+        // Without a stored time, only a disk that has received no entry is known not to have missed its scheduled time.
         boolean hasReceivedEntries = state.getApplied().isAtEndOfBackup()
                 ? !state.getEnd().equals(state.getApplied().getPosition())
                 : state.getEnd().index() > 0;
@@ -126,7 +126,7 @@ final class FileCompaction {
     }
 
     private boolean isQuarantineCheckDue(long nowNanos) {
-        return turns.intervalMs() > 0
+        return schedule.intervalMs() > 0
                 && nowNanos - quarantineCheckNanos >= 0
                 && store.hasQuarantine()
                 && !isRetentionPaused();
@@ -139,8 +139,9 @@ final class FileCompaction {
 
     private void checkQuarantine(long nowNanos) {
         step = Step.DELETING_FILES;
-        long periodNanos = Math.min(turns.intervalMs() / QUARANTINE_CHECKS_PER_INTERVAL, MAX_QUARANTINE_CHECK_PERIOD_MS)
-                * 1_000_000;
+        long periodNanos =
+                Math.min(schedule.intervalMs() / QUARANTINE_CHECKS_PER_INTERVAL, MAX_QUARANTINE_CHECK_PERIOD_MS)
+                        * 1_000_000;
         // The lower bound leaves time for compactions if the interval is very short.
         quarantineCheckNanos =
                 nowNanos + Math.max(periodNanos, context.getTimeouts().getContactNanos());
@@ -167,7 +168,7 @@ final class FileCompaction {
         if (!waitingRequests.isEmpty()
                 || (retryNeeded ? nowNanos - retryNanos >= 0 : erasedIndex < requiredErasedIndex)) {
             startCompaction(nowMs);
-        } else if (!retryNeeded && turns.intervalMs() > 0 && (isNewDisk || turns.hasTurnBetween(startMs, nowMs))) {
+        } else if (!retryNeeded && schedule.intervalMs() > 0 && (isNewDisk || schedule.isDueBetween(startMs, nowMs))) {
             if (isNewDisk || state.getApplied().getPosition().equals(startPosition)) {
                 skipCompaction(nowMs);
             } else {
@@ -250,7 +251,7 @@ final class FileCompaction {
         if (!runningRequests.isEmpty()) {
             return 0;
         }
-        return turns.intervalMs() == 0 ? Long.MAX_VALUE : turns.intervalMs() / 4 * 3;
+        return schedule.intervalMs() == 0 ? Long.MAX_VALUE : schedule.intervalMs() / 4 * 3;
     }
 
     /** Until the node has rejoined, its quarantine may hold the only copy of acknowledged writes. */

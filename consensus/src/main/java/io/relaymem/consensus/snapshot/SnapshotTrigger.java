@@ -19,14 +19,14 @@ final class SnapshotTrigger {
     private final ReplicaState state;
     private final Clock clock;
     private final SnapshotLimits limits;
-    private final Turns turns;
+    private final StaggeredSchedule schedule;
     private long lastPollMs;
 
     SnapshotTrigger(ReplicaState state) {
         this.state = state;
         this.clock = state.getContext().ports().clock();
         this.limits = state.getContext().getLimits().snapshots();
-        this.turns = new Turns(limits.intervalMs(), state.getContext());
+        this.schedule = new StaggeredSchedule(limits.intervalMs(), state.getContext());
         this.lastPollMs = clock.getWallClockMs();
     }
 
@@ -35,14 +35,14 @@ final class SnapshotTrigger {
         return getGrowthBytes(latest) >= limits.maxBytes();
     }
 
-    /** Returns whether a snapshot should start. A turn that has passed since the last call is used up. */
+    /** Returns whether a snapshot should start. A scheduled time since the last call counts only once. */
     boolean pollTrigger(@Nullable SnapshotDescriptor latest) {
         long previousMs = lastPollMs;
         lastPollMs = clock.getWallClockMs();
         long minBytes = Math.max(limits.minBytes(), latest == null ? 0 : latest.byteCount() / INCREMENTS_PER_REWRITE);
         boolean isFinalizing = state.getApplied().getPhase() == Phase.FINALIZED
                 && (latest == null || !latest.metadata().finalized());
-        return isFinalizing || (turns.hasTurnBetween(previousMs, lastPollMs) && getGrowthBytes(latest) >= minBytes);
+        return isFinalizing || (schedule.isDueBetween(previousMs, lastPollMs) && getGrowthBytes(latest) >= minBytes);
     }
 
     private long getGrowthBytes(@Nullable SnapshotDescriptor latest) {

@@ -67,7 +67,7 @@ final class WalRetention {
     }
 
     /**
-     * A peer may download another node's snapshot that precedes {@code latest}, and then follow this node. The nodes take turns, so
+     * A peer may download another node's snapshot that precedes {@code latest}, and then follow this node. The nodes are staggered, so
      * the log since this node's previous snapshot continues it. That is worth keeping if it is smaller than a second download.
      */
     private long computeIndexForLaterDownloads(SnapshotDescriptor latest) {

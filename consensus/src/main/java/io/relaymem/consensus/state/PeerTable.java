@@ -173,7 +173,7 @@ public final class PeerTable {
     public Quorum countReachable(Membership membership, Layer layer, long nowNanos) {
         Quorum quorum = new Quorum(membership);
         for (int nodeId = 1; nodeId < peers.length; nodeId++) {
-            if (isReachable(nodeId, nowNanos) && getReport(nodeId).hearsReceiver()) {
+            if (isReachable(nodeId, nowNanos) && getReport(nodeId).hasReceiverReport()) {
                 quorum.add(nodeId, getReport(nodeId).getStatus(layer));
             }
         }

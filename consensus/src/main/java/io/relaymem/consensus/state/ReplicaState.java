@@ -253,7 +253,7 @@ public final class ReplicaState {
     }
 
     /** Returns whether the seal forbids this node to take part in {@code layer}. */
-    public boolean isRefusing(Layer layer) {
+    public boolean isLayerSealed(Layer layer) {
         return layer == Layer.LEGACY && hardState.sealed();
     }
 

@@ -229,7 +229,7 @@ public final class ViewPublisher {
                                             .name()
                                             .toLowerCase(Locale.ROOT)
                                     : state.getOrigins().isRefused(nodeId) ? "of another origin" : "unreachable");
-            if (peers.isReachable(nodeId, nowNanos) && !peers.getReport(nodeId).hearsReceiver()) {
+            if (peers.isReachable(nodeId, nowNanos) && !peers.getReport(nodeId).hasReceiverReport()) {
                 text.append(" but receives nothing from this node");
             }
         }

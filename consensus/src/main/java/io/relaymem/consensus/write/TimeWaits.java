@@ -9,27 +9,27 @@ import java.util.Map;
 
 /** Holds the writes that await a confirmed time, and those that must follow them, so that other namespaces pass. */
 final class TimeWaits {
-    private final Deque<PendingWrite> waiting = new ArrayDeque<>();
-    private final Map<Long, PendingWrite> lastWaitingByNamespace = new HashMap<>();
+    private final Deque<RoutedWrite> waiting = new ArrayDeque<>();
+    private final Map<Long, RoutedWrite> lastWaitingByNamespace = new HashMap<>();
 
     /** Until such a write is answered, the applied state may lack its expiry time. */
-    private final Map<Long, PendingWrite> lastTtlWriteByNamespace = new HashMap<>();
+    private final Map<Long, RoutedWrite> lastTtlWriteByNamespace = new HashMap<>();
 
     int getWaitingCount() {
         return waiting.size();
     }
 
-    void addTtlWrite(PendingWrite write) {
+    void addTtlWrite(RoutedWrite write) {
         lastTtlWriteByNamespace.put(write.namespaceHash, write);
     }
 
     boolean hasUnansweredTtlWrite(long namespaceHash) {
-        PendingWrite write = lastTtlWriteByNamespace.isEmpty() ? null : lastTtlWriteByNamespace.get(namespaceHash);
+        RoutedWrite write = lastTtlWriteByNamespace.isEmpty() ? null : lastTtlWriteByNamespace.get(namespaceHash);
         return write != null && !write.isAnswered;
     }
 
     /** Takes {@code write} and returns true if it needs a round, or must follow a write that waits for one. */
-    boolean tryAddWrite(PendingWrite write) {
+    boolean tryAddWrite(RoutedWrite write) {
         boolean mustWait = write.timeRound != TimeConfirmation.NO_ROUND
                 || (!waiting.isEmpty()
                         && (WriteBarrier.isBarrier(write.submission)
@@ -42,9 +42,9 @@ final class TimeWaits {
     }
 
     /** Moves the writes through {@code confirmedRound} to the end of {@code target}, in order. */
-    void releaseWrites(long confirmedRound, Deque<PendingWrite> target) {
+    void releaseWrites(long confirmedRound, Deque<RoutedWrite> target) {
         while (!waiting.isEmpty() && waiting.getFirst().timeRound <= confirmedRound) {
-            PendingWrite write = waiting.removeFirst();
+            RoutedWrite write = waiting.removeFirst();
             lastWaitingByNamespace.remove(write.namespaceHash, write);
             target.add(write);
         }

@@ -19,7 +19,7 @@ final class UpdateBacklog {
     private final Map<Long, Long> bytesByNamespace = new HashMap<>();
     private long totalBytes;
 
-    boolean canAddWrite(PendingWrite write) {
+    boolean canAddWrite(RoutedWrite write) {
         if (write.rewrittenBytes == 0) {
             return true;
         }
@@ -28,15 +28,15 @@ final class UpdateBacklog {
         return bytesByNamespace.getOrDefault(write.submission.getNamespaceHash(), 0L) + byteCount <= maxBytes;
     }
 
-    void addWrite(PendingWrite write) {
+    void addWrite(RoutedWrite write) {
         addBytes(write, write.rewrittenBytes);
     }
 
-    void removeWrite(PendingWrite write) {
+    void removeWrite(RoutedWrite write) {
         addBytes(write, -write.rewrittenBytes);
     }
 
-    private void addBytes(PendingWrite write, long change) {
+    private void addBytes(RoutedWrite write, long change) {
         if (change != 0) {
             totalBytes += change;
             bytesByNamespace.merge(

@@ -17,12 +17,12 @@ final class WriteForwarder {
     private static final long MAX_PENDING_BYTES = 8 << 20;
 
     private static final class Forwarded {
-        final PendingWrite write;
+        final RoutedWrite write;
         final long epoch;
         final long leaderIncarnation;
         boolean refusedUnappended;
 
-        Forwarded(PendingWrite write, long epoch, long leaderIncarnation) {
+        Forwarded(RoutedWrite write, long epoch, long leaderIncarnation) {
             this.write = write;
             this.epoch = epoch;
             this.leaderIncarnation = leaderIncarnation;
@@ -46,7 +46,7 @@ final class WriteForwarder {
         return forwardedById.size();
     }
 
-    void forward(PendingWrite write, int leaderId, long historyEpoch, long leaderIncarnation) {
+    void forward(RoutedWrite write, int leaderId, long historyEpoch, long leaderIncarnation) {
         // An abandoned forward without a result may have been lost, so its retry is forwarded.
         if (abandoned.findOutcome(write.submission.getCommand()) instanceof WriteOutcome.Applied firstResult) {
             write.answer(firstResult);
@@ -97,9 +97,9 @@ final class WriteForwarder {
      * Returns the writes forwarded to an epoch below {@code appliedEpoch}. They can no longer commit there; if one
      * already has, its request id makes the next leader return the first result.
      */
-    List<PendingWrite> removeSuperseded(long appliedEpoch) {
+    List<RoutedWrite> removeSuperseded(long appliedEpoch) {
         abandoned.clear();
-        List<PendingWrite> superseded = new ArrayList<>();
+        List<RoutedWrite> superseded = new ArrayList<>();
         for (Iterator<Forwarded> iterator = forwardedById.values().iterator(); iterator.hasNext(); ) {
             Forwarded forwarded = iterator.next();
             if (forwarded.epoch < appliedEpoch) {

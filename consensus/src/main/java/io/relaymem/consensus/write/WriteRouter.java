@@ -47,7 +47,7 @@ public final class WriteRouter {
     private static final long MAX_UNCONFIRMED_ID_LEAD_MS = 60_000;
 
     /** A {@link WriteBarrier} that this node took as the leader, when its log ended at {@code logEnd}. */
-    private record AcceptedBarrier(PendingWrite write, Position logEnd) {}
+    private record AcceptedBarrier(RoutedWrite write, Position logEnd) {}
 
     private record ArrivalTime(long monotonicNanos, long wallTimeMs) {}
 
@@ -58,13 +58,13 @@ public final class WriteRouter {
     private final Function<Layer, Leader> leaders;
     private final WriteForwarder forwarder;
     private final AbandonedWrites<Position> abandoned;
-    private final Deque<PendingWrite> held = new ArrayDeque<>();
+    private final Deque<RoutedWrite> held = new ArrayDeque<>();
 
     /** The writes in this node's log, in order. All were appended in the layer and epoch of {@link #batchEnd}. */
-    private final Deque<PendingWrite> appended = new ArrayDeque<>();
+    private final Deque<RoutedWrite> appended = new ArrayDeque<>();
 
     /** The committed writes that await their results, in log order, and later ones that are answered. */
-    private final Deque<PendingWrite> committed = new ArrayDeque<>();
+    private final Deque<RoutedWrite> committed = new ArrayDeque<>();
 
     private final TimeWaits timeWaits = new TimeWaits();
     private final WriteBarrier barrier = new WriteBarrier();
@@ -91,7 +91,7 @@ public final class WriteRouter {
     }
 
     public void submit(WriteSubmission submission) {
-        hold(submission, PendingWrite.ANY_EPOCH);
+        hold(submission, RoutedWrite.ANY_EPOCH);
     }
 
     /** Takes each forward at most once, so that a refusal cannot be followed by the append of a duplicate. */
@@ -128,7 +128,7 @@ public final class WriteRouter {
                 && appended.getFirst().index == position.index()
                 && position.layer() == batchEnd.layer()
                 && position.epoch() == batchEnd.epoch()) {
-            PendingWrite write = appended.removeFirst();
+            RoutedWrite write = appended.removeFirst();
             committed.add(write);
             return new ResultCallback(write, position);
         }
@@ -222,7 +222,7 @@ public final class WriteRouter {
         }
     }
 
-    private boolean abandonIfPastDeadline(PendingWrite write, long nowNanos) {
+    private boolean abandonIfPastDeadline(RoutedWrite write, long nowNanos) {
         boolean isAbandoned = write.abandonIfPastDeadline(nowNanos);
         if (isAbandoned && write.largeEntryPosition != null) {
             abandoned.addWrite(write.largeEntryPosition, write.submission.getCommand());
@@ -231,7 +231,7 @@ public final class WriteRouter {
     }
 
     private void hold(WriteSubmission submission, long requiredEpoch) {
-        PendingWrite write = new PendingWrite(
+        RoutedWrite write = new RoutedWrite(
                 submission,
                 getArrivalTime().monotonicNanos + context.getTimeouts().holdNanos(),
                 requiredEpoch,
@@ -308,7 +308,7 @@ public final class WriteRouter {
     private void passToLeader(ClusterView view, Layer layer) {
         WriteOutcome redirect = new WriteOutcome.Redirected(view.leader());
         for (int remaining = held.size(); remaining > 0; remaining--) {
-            PendingWrite write = held.removeFirst();
+            RoutedWrite write = held.removeFirst();
             if (write.submission.isForwardable()) {
                 forwarder.forward(
                         write,
@@ -331,10 +331,10 @@ public final class WriteRouter {
         long freeWalBytes =
                 context.getLimits().unappliedBytes() - context.ports().wal().getUnwrittenBytes();
         List<WriteSubmission> batch = new ArrayList<>(held.size());
-        List<PendingWrite> deferred = new ArrayList<>();
+        List<RoutedWrite> deferred = new ArrayList<>();
         Set<Long> deferredNamespaces = new HashSet<>();
         while (!held.isEmpty() && held.getFirst().timeRound <= confirmedRound) {
-            PendingWrite write = held.removeFirst();
+            RoutedWrite write = held.removeFirst();
             if (!updates.canAddWrite(write) || mustFollowDeferredWrite(write, deferredNamespaces)) {
                 deferred.add(write);
                 deferredNamespaces.add(write.submission.getNamespaceHash());
@@ -343,7 +343,7 @@ public final class WriteRouter {
             boolean isLarge =
                     write.submission.getCommand().length > context.getLimits().batchBytes();
             WriteOutcome firstOutcome = isLarge ? abandoned.findOutcome(write.submission.getCommand()) : null;
-            if (write.requiredEpoch != PendingWrite.ANY_EPOCH && write.requiredEpoch != toHistoryEpoch(view)) {
+            if (write.requiredEpoch != RoutedWrite.ANY_EPOCH && write.requiredEpoch != toHistoryEpoch(view)) {
                 write.refuse(Refusal.NO_LEADER);
             } else if (firstOutcome != null) {
                 write.answer(firstOutcome);
@@ -373,7 +373,7 @@ public final class WriteRouter {
         }
     }
 
-    private static boolean mustFollowDeferredWrite(PendingWrite write, Set<Long> deferredNamespaces) {
+    private static boolean mustFollowDeferredWrite(RoutedWrite write, Set<Long> deferredNamespaces) {
         return !deferredNamespaces.isEmpty()
                 && (WriteBarrier.isBarrier(write.submission)
                         || deferredNamespaces.contains(write.submission.getNamespaceHash()));
@@ -381,11 +381,11 @@ public final class WriteRouter {
 
     /** A class, because the nodes' JIT options make the creation of each lambda a call into the JVM. */
     private final class ResultCallback implements Consumer<WriteOutcome.Applied> {
-        private final PendingWrite write;
+        private final RoutedWrite write;
         private final Position position;
         private final UpdateBacklog backlog = updates;
 
-        ResultCallback(PendingWrite write, Position position) {
+        ResultCallback(RoutedWrite write, Position position) {
             this.write = write;
             this.position = position;
         }

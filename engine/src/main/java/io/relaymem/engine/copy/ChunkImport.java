@@ -21,7 +21,7 @@ public final class ChunkImport {
     /** The recalls of other namespaces wait for a shard's lock for this many frames. */
     private static final int FRAMES_PER_LOCK = 32;
 
-    private static final List<FrameType> FRAME_TYPES = List.of(FrameType.values());
+    private static final List<ExportFrameType> FRAME_TYPES = List.of(ExportFrameType.values());
     private static final List<RequestIdExport.Kind> ID_KINDS = List.of(RequestIdExport.Kind.values());
 
     private final EngineState state;
@@ -44,7 +44,7 @@ public final class ChunkImport {
     /** Returns whether {@code chunk} changes what all partitions read, so that no other task may run beside it. */
     public static boolean isSerial(MoveCommand.Chunk chunk) {
         ByteBuffer frames = chunk.frames();
-        return frames.hasRemaining() && frames.get(frames.position()) == FrameType.VERSION_2_IDS.ordinal();
+        return frames.hasRemaining() && frames.get(frames.position()) == ExportFrameType.VERSION_2_IDS.ordinal();
     }
 
     public MoveStatus applyChunk(MoveCommand.Chunk chunk) {
@@ -71,7 +71,7 @@ public final class ChunkImport {
                 : MoveStatus.DIGEST_MISMATCH;
     }
 
-    private void applyFrame(FrameType type, int length, ByteBuffer input) {
+    private void applyFrame(ExportFrameType type, int length, ByteBuffer input) {
         switch (type) {
             case NAMESPACE -> beginNamespace(Buffers.readArray(input, length));
             case RESET -> requireNamespace().deleteAll();

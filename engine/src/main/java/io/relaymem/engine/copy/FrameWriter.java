@@ -29,11 +29,11 @@ final class FrameWriter implements RequestIdExport.Sink {
         return output.slice(0, output.position());
     }
 
-    void addFrame(FrameType type, byte[] payload) {
+    void addFrame(ExportFrameType type, byte[] payload) {
         beginFrame(type, payload.length).put(payload);
     }
 
-    void addFrame(FrameType type, long address, int length) {
+    void addFrame(ExportFrameType type, long address, int length) {
         beginFrame(type, length);
         copyPayload(address, length);
     }
@@ -55,10 +55,10 @@ final class FrameWriter implements RequestIdExport.Sink {
     }
 
     private ByteBuffer beginRequestId(RequestIdExport.Kind kind) {
-        return beginFrame(FrameType.REQUEST_ID, 1 + kind.getByteCount()).put((byte) kind.ordinal());
+        return beginFrame(ExportFrameType.REQUEST_ID, 1 + kind.getByteCount()).put((byte) kind.ordinal());
     }
 
-    private ByteBuffer beginFrame(FrameType type, int length) {
+    private ByteBuffer beginFrame(ExportFrameType type, int length) {
         int requiredBytes = output.position() + HEADER_BYTES + length;
         if (requiredBytes > output.capacity()) {
             int capacity = Math.max(expectedBytes, requiredBytes + requiredBytes / 2);

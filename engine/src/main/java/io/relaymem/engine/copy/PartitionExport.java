@@ -81,7 +81,7 @@ public final class PartitionExport {
         }
         byte[] exported = version2Ids.exportIds(Math.max(1, budgetBytes));
         if (exported.length > 0) {
-            output.addFrame(FrameType.VERSION_2_IDS, exported);
+            output.addFrame(ExportFrameType.VERSION_2_IDS, exported);
         }
         return exported.length == 0 && version2Ids.isComplete();
     }
@@ -106,13 +106,13 @@ public final class PartitionExport {
 
     /** Returns whether all of {@code changes} fit. It adds at least one. */
     private boolean exportChanges(Changes changes, int maxBytes, FrameWriter output) {
-        output.addFrame(FrameType.NAMESPACE, changes.name);
+        output.addFrame(ExportFrameType.NAMESPACE, changes.name);
         if (changes.isReset) {
-            output.addFrame(FrameType.RESET, new byte[0]);
+            output.addFrame(ExportFrameType.RESET, new byte[0]);
             changes.isReset = false;
         }
         while (!changes.deletedIds.isEmpty()) {
-            output.addFrame(FrameType.DELETION, pending.removeDeletedId(changes));
+            output.addFrame(ExportFrameType.DELETION, pending.removeDeletedId(changes));
             if (output.getByteCount() >= maxBytes) {
                 return false;
             }
@@ -152,10 +152,10 @@ public final class PartitionExport {
     private void exportRecord(long record, long expiryTimeMs, FrameWriter output) {
         if (Expiry.isRecordExpired(record, expiryTimeMs)) {
             // It may have replaced a record that the copy has.
-            output.addFrame(FrameType.DELETION, MemoryRecord.copyId(record));
+            output.addFrame(ExportFrameType.DELETION, MemoryRecord.copyId(record));
         } else {
             output.addFrame(
-                    FrameType.RECORD, MemoryRecord.getImageAddress(record), MemoryRecord.getImageLength(record));
+                    ExportFrameType.RECORD, MemoryRecord.getImageAddress(record), MemoryRecord.getImageLength(record));
             hasExpiringMemory |= MemoryRecord.hasExpiry(record);
         }
         MemoryRecord.verifyChecksum(record);

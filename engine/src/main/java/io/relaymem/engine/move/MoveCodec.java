@@ -178,8 +178,8 @@ public final class MoveCodec {
                 new ConfirmRestore(
                         new Initialize(input.getText(), input.getSlots()),
                         input.getLong(),
-                        OwnerFindings.decode(input));
-            case RECLAIM -> new Reclaim(input.getLong(), input.getLong(), OwnerFindings.decode(input));
+                        OwnerCheckResult.decode(input));
+            case RECLAIM -> new Reclaim(input.getLong(), input.getLong(), OwnerCheckResult.decode(input));
             case ABORT -> new Abort(Move.decode(input));
         };
     }

@@ -56,7 +56,8 @@ public sealed interface MoveCommand {
     record ExcludeTarget(String target) implements MoveCommand {}
 
     /** Ends the moves of the restored backup of {@code backupIndex}, and keeps its slots except those that have another owner. */
-    record ConfirmRestore(Initialize initialization, long backupIndex, OwnerFindings findings) implements MoveCommand {}
+    record ConfirmRestore(Initialize initialization, long backupIndex, OwnerCheckResult findings)
+            implements MoveCommand {}
 
     /**
      * Takes back the sealed slots of a move whose target is lost, except those that have another owner. Only an operator, or the
@@ -64,7 +65,7 @@ public sealed interface MoveCommand {
      *
      * @param minIndex above every index that the target may have assigned
      */
-    record Reclaim(long moveId, long minIndex, OwnerFindings findings) implements MoveCommand {}
+    record Reclaim(long moveId, long minIndex, OwnerCheckResult findings) implements MoveCommand {}
 
     /** The commands that the source sends to the target. */
     sealed interface ForTarget extends MoveCommand {}

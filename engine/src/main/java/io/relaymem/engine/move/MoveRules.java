@@ -292,11 +292,11 @@ public final class MoveRules {
     }
 
     /** Ends the outgoing move, and serves or deletes each of {@code slots}. */
-    private void applyFindings(BitSet slots, OwnerFindings findings, String reason) {
+    private void applyFindings(BitSet slots, OwnerCheckResult findings, String reason) {
         lastFailure = outgoing == null ? lastFailure : reason;
         outgoing = null;
         BitSet keptSlots = (BitSet) slots.clone();
-        for (OwnerFindings.Transfer transfer : findings.transfers()) {
+        for (OwnerCheckResult.Transfer transfer : findings.transfers()) {
             BitSet transferredSlots = (BitSet) transfer.slots().clone();
             transferredSlots.and(keptSlots);
             keptSlots.andNot(transferredSlots);

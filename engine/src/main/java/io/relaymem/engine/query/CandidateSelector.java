@@ -13,7 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * in one of the two lists of bounds until it is selected. One thread reuses an instance.
  */
 final class CandidateSelector {
-    private static final int MAX_SLOT_COUNT = SlotRange.MAX_SLOT_COUNT;
+    private static final int MAX_SLOT_COUNT = VectorSlotRange.MAX_SLOT_COUNT;
 
     /** Refining a slot costs less than the bisection steps that would avoid it. */
     private static final int MAX_REFINED_PER_RESULT = 5;
@@ -34,7 +34,7 @@ final class CandidateSelector {
     private final Prefetcher prefetcher = new Prefetcher();
 
     /** Runs the first pass, and excludes the slots whose signature lacks a bit of {@code tagSignature}. */
-    void computeBounds(SlotRange range, int tagSignature) {
+    void computeBounds(VectorSlotRange range, int tagSignature) {
         coarseScan.computeBounds(range, tagSignature, coarseBounds.getValues());
         coarseBounds.setSize(range.slotCount());
         poolBounds.setSize(0);
@@ -44,7 +44,7 @@ final class CandidateSelector {
      * Adds to {@code records} those that may be among the best {@code targetCount} and may reach {@code cutoff}, unless they
      * were selected before. Returns a value above the score of every record that is still not selected.
      */
-    float selectRecords(SlotRange range, float cutoff, int targetCount, LongArrayList records) {
+    float selectRecords(VectorSlotRange range, float cutoff, int targetCount, LongArrayList records) {
         float refinedThreshold;
         float threshold = coarseBounds.findThreshold(cutoff, targetCount, MAX_REFINED_PER_RESULT * targetCount);
         // More slots in the pool never lower its threshold, so there are at most two iterations.
@@ -64,7 +64,7 @@ final class CandidateSelector {
     }
 
     /** Moves the first {@code count} slots of {@link #indexes} to the pool. */
-    private void refineSlots(SlotRange range, int count) {
+    private void refineSlots(VectorSlotRange range, int count) {
         int poolSize = poolBounds.getSize();
         for (int first = 0; first < count; first += REFINEMENT_BATCH_SIZE) {
             int batchSize = Math.min(count - first, REFINEMENT_BATCH_SIZE);

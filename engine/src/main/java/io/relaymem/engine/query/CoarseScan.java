@@ -1,6 +1,6 @@
 package io.relaymem.engine.query;
 
-import static io.relaymem.engine.query.SlotRange.MAX_SLOT_COUNT;
+import static io.relaymem.engine.query.VectorSlotRange.MAX_SLOT_COUNT;
 import static io.relaymem.engine.vector.VectorBlock.LANE_COUNT;
 
 import io.relaymem.engine.offheap.Prefetcher;
@@ -27,7 +27,7 @@ final class CoarseScan {
     private final Prefetcher prefetcher = new Prefetcher();
 
     /** Writes the bound of each slot. Those whose signature lacks a bit of {@code tagSignature} are excluded. */
-    void computeBounds(SlotRange range, int tagSignature, float[] bounds) {
+    void computeBounds(VectorSlotRange range, int tagSignature, float[] bounds) {
         int blockCount = Math.ceilDiv(range.slotCount(), LANE_COUNT);
         findBlocks(range, blockCount, tagSignature);
         if (VectorBlock.isInterleaved(range.vectors().getDimension())) {
@@ -46,7 +46,7 @@ final class CoarseScan {
         return VectorBlock.getColumn(blocks, index);
     }
 
-    private void findBlocks(SlotRange range, int blockCount, int tagSignature) {
+    private void findBlocks(VectorSlotRange range, int blockCount, int tagSignature) {
         VectorIndex vectors = range.vectors();
         vectors.findBlocks(range.namespace(), range.startSlot(), blockCount, blocks);
         if (tagSignature == 0) {
@@ -63,7 +63,7 @@ final class CoarseScan {
         }
     }
 
-    private void computeContiguousSums(SlotRange range, int blockCount, boolean isSparse) {
+    private void computeContiguousSums(VectorSlotRange range, int blockCount, boolean isSparse) {
         int dimension = range.vectors().getDimension();
         int count = 0;
         for (int block = 0; block < blockCount; block++) {

@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * again, so it bounds their scores in the records. One thread reuses an instance.
  */
 final class CompactSelector {
-    static final int MAX_RECORD_COUNT = SlotRange.MAX_SLOT_COUNT;
+    static final int MAX_RECORD_COUNT = VectorSlotRange.MAX_SLOT_COUNT;
 
     private static final int BATCH_SIZE = 32;
 

@@ -7,9 +7,9 @@ import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.NamespaceChanges.Change;
 import io.relaymem.engine.store.NamespaceChanges.NameChange;
 import io.relaymem.engine.store.NamespaceChanges.TimesChange;
+import io.relaymem.engine.store.NamespaceShard;
 import io.relaymem.engine.store.NamespaceTable;
 import io.relaymem.engine.store.NamespaceTree;
-import io.relaymem.engine.store.Shard;
 import io.relaymem.engine.store.SlotTimes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -79,7 +79,7 @@ final class NamespaceScan implements NamespaceTree.Visitor, Consumer<Change> {
     }
 
     private boolean tryCompleteShard() {
-        Shard shard = table.getShard(shardIndex);
+        NamespaceShard shard = table.getShard(shardIndex);
         shard.lockRead();
         try {
             openCheck.accept(memories); // A restore may have freed the table since the last step.

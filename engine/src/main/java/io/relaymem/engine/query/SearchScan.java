@@ -88,8 +88,8 @@ public final class SearchScan extends Scan {
         weights = null;
         scorer.resetResults(search);
         signature = Tags.computeSignature(search.tags());
-        maxSlotsPerStep =
-                roundUpToBlock(Math.min(SlotRange.MAX_SLOT_COUNT, MAX_COMPONENTS_PER_STEP / search.vector().length));
+        maxSlotsPerStep = roundUpToBlock(
+                Math.min(VectorSlotRange.MAX_SLOT_COUNT, MAX_COMPONENTS_PER_STEP / search.vector().length));
         slotsPerStep = roundUpToBlock(scorer.limitStepSize(maxSlotsPerStep));
         return this;
     }
@@ -244,13 +244,13 @@ public final class SearchScan extends Scan {
         if (weights == null) {
             weights = scorer.getQuery().computeWeights(VectorIndex.getAxis(namespace));
         }
-        SlotRange range = new SlotRange(vectorIndex, namespace, slots.start(), slots.count(), weights);
+        VectorSlotRange range = new VectorSlotRange(vectorIndex, namespace, slots.start(), slots.count(), weights);
         selector.computeBounds(range, signature);
         scoreInRounds(new RangeSelection(selector, range));
     }
 
     /** With the nodes' trap limits, creating a capturing lambda is a native call. See journal/engine-cost-in-a-cluster.md. */
-    private record RangeSelection(CandidateSelector selector, SlotRange range) implements CandidateSelection {
+    private record RangeSelection(CandidateSelector selector, VectorSlotRange range) implements CandidateSelection {
         @Override
         public float selectRecords(float cutoff, int targetCount, LongArrayList selected) {
             return selector.selectRecords(range, cutoff, targetCount, selected);

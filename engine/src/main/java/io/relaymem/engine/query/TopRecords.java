@@ -40,11 +40,11 @@ final class TopRecords {
     void offerRecord(long record, int score) {
         if (size < capacity) {
             int position = size++;
-            while (position > 0 && !isWorse((position - 1) / 2, record, score)) {
+            while (position > 0 && !ranksLower((position - 1) / 2, record, score)) {
                 position = moveEntry((position - 1) / 2, position);
             }
             putEntry(position, record, score);
-        } else if (isWorse(0, record, score)) {
+        } else if (ranksLower(0, record, score)) {
             replaceRoot(record, score);
         }
     }
@@ -72,10 +72,10 @@ final class TopRecords {
         int position = 0;
         while (position < size / 2) {
             int child = 2 * position + 1;
-            if (child + 1 < size && isWorse(child + 1, records[child], scores[child])) {
+            if (child + 1 < size && ranksLower(child + 1, records[child], scores[child])) {
                 child++;
             }
-            if (!isWorse(child, record, score)) {
+            if (!ranksLower(child, record, score)) {
                 break;
             }
             position = moveEntry(child, position);
@@ -83,7 +83,7 @@ final class TopRecords {
         putEntry(position, record, score);
     }
 
-    private boolean isWorse(int position, long record, int score) {
+    private boolean ranksLower(int position, long record, int score) {
         return scores[position] < score
                 || (scores[position] == score && MemoryRecord.compareIds(records[position], record) > 0);
     }

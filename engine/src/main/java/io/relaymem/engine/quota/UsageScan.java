@@ -5,8 +5,8 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.NamespaceShard;
 import io.relaymem.engine.store.NamespaceTable;
-import io.relaymem.engine.store.Shard;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -66,7 +66,7 @@ public final class UsageScan {
                 : new NamespaceUsage(name, memories.countBytes(namespace), memories.countMemories(namespace));
     }
 
-    private static <T> T readLocked(MemoryStore memories, Shard shard, Supplier<T> reader) {
+    private static <T> T readLocked(MemoryStore memories, NamespaceShard shard, Supplier<T> reader) {
         shard.lockRead();
         try {
             if (memories.isClosed()) {

@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  * Encodes a delta: the deletions since {@code baseIndex}, then the newer records. A base is the delta from nothing. It throws
  * {@link DamagedStateException} for a damaged record or name, and for a base that does not match the running digest.
  *
- * <p>The partitions take turns, so that all threads of a {@link ParallelMemoryLoader} have work at once. A namespace that
- * continues in a later turn has another {@link FrameType#NAMESPACE} frame there.
+ * <p>The partitions are encoded round-robin, so that all threads of a {@link ParallelMemoryLoader} have work at once. A namespace that
+ * continues in a later quantum has another {@link FrameType#NAMESPACE} frame there.
  */
 final class MemoryPartEncoder implements PartEncoder {
     private static final byte[] NO_PREFIX = {};
 
-    private static final int TURN_BYTES = 64 << 10;
+    private static final int QUANTUM_BYTES = 64 << 10;
 
     /** The position of the encoder in one partition. */
     private static final class Cursor {
@@ -41,14 +41,14 @@ final class MemoryPartEncoder implements PartEncoder {
         }
     }
 
-    /** The unfinished partitions. It is the first one's turn. */
+    /** The unfinished partitions. The first one is being encoded. */
     private final Queue<Cursor> cursors = new ArrayDeque<>();
 
     private final long baseIndex;
     private final Iterator<ByteLog.Range> deletions;
     private final long expectedDigest;
     private long encodedDigest;
-    private int turnBytes;
+    private int quantumBytes;
     private boolean isPartStarted;
     private boolean isNamespaceStarted;
 
@@ -71,9 +71,9 @@ final class MemoryPartEncoder implements PartEncoder {
             output.addFrame(FrameType.DELETIONS, NO_PREFIX, range.address(), range.length());
             return true;
         }
-        if (turnBytes >= TURN_BYTES) {
+        if (quantumBytes >= QUANTUM_BYTES) {
             cursors.add(cursors.remove());
-            turnBytes = 0;
+            quantumBytes = 0;
             isNamespaceStarted = false;
         }
         Cursor cursor = cursors.element();
@@ -115,7 +115,7 @@ final class MemoryPartEncoder implements PartEncoder {
                     NO_PREFIX,
                     MemoryRecord.getImageAddress(record),
                     MemoryRecord.getImageLength(record));
-            turnBytes += MemoryRecord.getImageLength(record);
+            quantumBytes += MemoryRecord.getImageLength(record);
             // The check follows the copy, so that it covers damage up to then.
             encodedDigest += Namespace.computeRecordDigest(pin.getNamespace(), record);
         }

@@ -19,7 +19,7 @@ public abstract class BackgroundTask {
 
     private final MemoryStore memories;
     private final long namespace;
-    private final Shard shard;
+    private final NamespaceShard shard;
     private final AtomicBoolean isScheduled = new AtomicBoolean();
     private volatile boolean isCancelled;
 

@@ -120,7 +120,7 @@ public final class EngineState implements AutoCloseable {
 
     /** Returns what the request id of {@code command} counts towards max-memory. */
     public int getFingerprintBytes(Command command) {
-        return RequestIdTable.leavesFingerprint(command) ? RequestIdTable.getBytesPerFingerprint(settings) : 0;
+        return RequestIdTable.producesFingerprint(command) ? RequestIdTable.getBytesPerFingerprint(settings) : 0;
     }
 
     public long getOverheadExcess() {

@@ -50,7 +50,7 @@ public final class MemoryStore {
     private final AtomicIntegerArray maxRecordBytes =
             new AtomicIntegerArray(HashSlots.SLOT_COUNT / EngineState.PARTITION_COUNT);
 
-    private volatile @Nullable Shard largeWriteShard;
+    private volatile @Nullable NamespaceShard largeWriteShard;
     private volatile boolean closed;
     private @Nullable StoreCapture capture;
     private int captureId;
@@ -91,7 +91,7 @@ public final class MemoryStore {
             return slotBytes;
         }
         long nameHash = namespaces.hashName(namespaceName);
-        Shard shard = namespaces.getShardByHash(nameHash);
+        NamespaceShard shard = namespaces.getShardByHash(nameHash);
         // A batch of updates to large memories can hold the lock for tens of milliseconds.
         if (!shard.tryLockRead()) {
             return slotBytes;
@@ -204,7 +204,7 @@ public final class MemoryStore {
     }
 
     /** Returns the shard in which a write may delay readers for milliseconds, or null. Any thread may call this. */
-    public @Nullable Shard getLargeWriteShard() {
+    public @Nullable NamespaceShard getLargeWriteShard() {
         return largeWriteShard;
     }
 

@@ -14,7 +14,7 @@ public final class NamespaceTable {
     /** Selects hash bits that {@link HashIndex} uses neither for the directory nor for the slot. */
     private static final int SHARD_HASH_SHIFT = 24;
 
-    private final Shard[] shards = new Shard[SHARD_COUNT];
+    private final NamespaceShard[] shards = new NamespaceShard[SHARD_COUNT];
     private final NamespaceTree[] trees = new NamespaceTree[SHARD_COUNT];
     private final NamespaceChanges changes;
     private final Allocator allocator;
@@ -27,7 +27,7 @@ public final class NamespaceTable {
         this.allocator = allocator;
         this.names = new ByteKeyIndex(allocator, tableHasher, Namespace.NAME, Namespace.NAME_LENGTH);
         this.tables = allocator.allocateZeroed(SHARD_COUNT * HashIndex.HEADER_BYTES);
-        Arrays.setAll(shards, _ -> new Shard());
+        Arrays.setAll(shards, _ -> new NamespaceShard());
         Arrays.setAll(trees, _ -> new NamespaceTree());
     }
 
@@ -35,7 +35,7 @@ public final class NamespaceTable {
         return names.hashKey(name);
     }
 
-    public Shard getShardByHash(long nameHash) {
+    public NamespaceShard getShardByHash(long nameHash) {
         return shards[getShardIndex(nameHash)];
     }
 
@@ -48,13 +48,13 @@ public final class NamespaceTable {
         return changes;
     }
 
-    public Shard getShard(int shardIndex) {
+    public NamespaceShard getShard(int shardIndex) {
         return shards[shardIndex];
     }
 
     /** A writer whose steps follow each other closely skips one for such a reader, which could otherwise miss every gap. */
     public boolean hasBlockedReader() {
-        for (Shard shard : shards) {
+        for (NamespaceShard shard : shards) {
             if (shard.hasBlockedReader()) {
                 return true;
             }
@@ -67,7 +67,7 @@ public final class NamespaceTable {
         return (lockedShards & (1L << Namespace.getShardIndex(namespace))) != 0;
     }
 
-    /** Sets the result of {@link Shard#isIncomplete}. Like any change, it holds the write lock until it is published. */
+    /** Sets the result of {@link NamespaceShard#isIncomplete}. Like any change, it holds the write lock until it is published. */
     public void setIncomplete(long namespace, boolean isIncomplete) {
         lockShardOf(namespace);
         getShardOf(namespace).setIncomplete(namespace, isIncomplete);
@@ -77,7 +77,7 @@ public final class NamespaceTable {
         return trees[shardIndex];
     }
 
-    public Shard getShardOf(long namespace) {
+    public NamespaceShard getShardOf(long namespace) {
         return shards[Namespace.getShardIndex(namespace)];
     }
 
@@ -133,7 +133,7 @@ public final class NamespaceTable {
     }
 
     void waitUntilUnused() {
-        for (Shard shard : shards) {
+        for (NamespaceShard shard : shards) {
             shard.waitUntilUnused();
         }
     }

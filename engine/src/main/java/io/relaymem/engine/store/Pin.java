@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * adds to the pin instead of freeing them.
  */
 public final class Pin {
-    private final Shard shard;
+    private final NamespaceShard shard;
     private final long namespace;
     private final long index;
     private final long expiryTimeMs;
@@ -20,14 +20,14 @@ public final class Pin {
 
     private @Nullable RecordKey firstImportedKey;
 
-    Pin(Shard shard, long namespace, long index, long expiryTimeMs) {
+    Pin(NamespaceShard shard, long namespace, long index, long expiryTimeMs) {
         this.shard = shard;
         this.namespace = namespace;
         this.index = index;
         this.expiryTimeMs = expiryTimeMs;
     }
 
-    public Shard getShard() {
+    public NamespaceShard getShard() {
         return shard;
     }
 

@@ -63,11 +63,11 @@ public final class RequestIdTable implements SummarySection {
     }
 
     /** Returns whether the id counts as a fingerprint. It does from the write on, so no eviction exceeds a limit. */
-    public static boolean leavesFingerprint(Command command) {
-        return leavesFingerprint(command.version(), command.requestTimeMs());
+    public static boolean producesFingerprint(Command command) {
+        return producesFingerprint(command.version(), command.requestTimeMs());
     }
 
-    public static boolean leavesFingerprint(int commandVersion, long requestTimeMs) {
+    public static boolean producesFingerprint(int commandVersion, long requestTimeMs) {
         return commandVersion != Command.VERSION_2 && !EvictedIntervals.canRepresent(requestTimeMs);
     }
 
@@ -148,7 +148,7 @@ public final class RequestIdTable implements SummarySection {
         RequestIdPartition partition =
                 command.version() == Command.VERSION_2 ? version2Ids.getPartition() : getSlotPartition(command);
         partition.addResult(command, timestampMs, status, epoch, index, count);
-        partition.addFingerprintCount(leavesFingerprint(command) ? 1 : 0);
+        partition.addFingerprintCount(producesFingerprint(command) ? 1 : 0);
     }
 
     /** Corrects the result of a current command, unless it is evicted. Its position in the order of eviction stays. */
@@ -167,7 +167,7 @@ public final class RequestIdTable implements SummarySection {
      */
     public boolean evictExpiredIds(Command command, EvictionPolicy policy) {
         if (command.version() <= Command.VERSION_3
-                || !leavesFingerprint(command)
+                || !producesFingerprint(command)
                 || policy.settings().archivesFingerprints()
                 || policy.settings().fingerprintRetentionMs() == Settings.UNLIMITED_RETENTION) {
             return false;

@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
  * new readers, so a scan that releases and reacquires the lock cannot starve it, as it could with {@code StampedLock}.
  * Waiters spin first, because waking a parked thread costs more than a critical section.
  */
-sealed class ShardLock permits Shard {
+sealed class ShardLock permits NamespaceShard {
     private static final int WRITER = Integer.MIN_VALUE;
     private static final int MAX_SPIN_COUNT = 2_000;
     private static final long PARK_NANOS = 20_000;

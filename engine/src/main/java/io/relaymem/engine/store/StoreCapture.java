@@ -63,7 +63,7 @@ public final class StoreCapture {
 
     private void pinNextSegment() {
         NamespaceTable namespaces = store.getNamespaces();
-        Shard shard = namespaces.getShard(shardIndex);
+        NamespaceShard shard = namespaces.getShard(shardIndex);
         shard.lockRead();
         try {
             tableCursor = HashIndex.visitSegment(namespaces.getTable(shardIndex), tableCursor, this::pinIfNeeded);

@@ -33,14 +33,14 @@ public final class VectorIndex {
     // The header starts with the array of blocks.
     private static final int DETAILS = PagedArray.HEADER_BYTES;
     private static final int SLOT_COUNT = DETAILS + PagedArray.HEADER_BYTES;
-    private static final int VACANCY_COUNT = SLOT_COUNT + Integer.BYTES;
-    private static final int ENABLED = VACANCY_COUNT + Short.BYTES;
+    private static final int FREE_SLOT_COUNT = SLOT_COUNT + Integer.BYTES;
+    private static final int ENABLED = FREE_SLOT_COUNT + Short.BYTES;
     private static final int HAS_COMPACT_VECTORS = ENABLED + 1;
 
     /** The address of the stack of vacant slots, which the axis follows; null if there is no vector. */
-    private static final int VACANCIES = HAS_COMPACT_VECTORS + 1;
+    private static final int FREE_SLOTS = HAS_COMPACT_VECTORS + 1;
 
-    static final int HEADER_BYTES = VACANCIES + Long.BYTES;
+    static final int HEADER_BYTES = FREE_SLOTS + Long.BYTES;
 
     /** Smaller namespaces have no index: a search reads most of their records anyway, and 16 slots take over 1 KB. */
     private static final int MIN_MEMORY_COUNT = 32;
@@ -54,8 +54,8 @@ public final class VectorIndex {
      */
     private static final int MAX_INDEXED_COMPACT_DIMENSION = 128;
 
-    private static final int MAX_VACANCY_COUNT = 16;
-    private static final int VACANCIES_BYTES = MAX_VACANCY_COUNT * Integer.BYTES;
+    private static final int MAX_FREE_SLOT_COUNT = 16;
+    private static final int FREE_SLOTS_BYTES = MAX_FREE_SLOT_COUNT * Integer.BYTES;
     private static final int SIGNATURES_BYTES = LANE_COUNT * Integer.BYTES;
 
     private final Allocator allocator;
@@ -97,7 +97,7 @@ public final class VectorIndex {
 
     /** Returns the vector along which all are projected: the mean of the first that entered the empty index. */
     public static long getAxis(long namespace) {
-        return getVacancyField(namespace, 0) + VACANCIES_BYTES;
+        return getFreeSlotField(namespace, 0) + FREE_SLOTS_BYTES;
     }
 
     /** Returns the block that contains {@code slot}. */
@@ -141,13 +141,13 @@ public final class VectorIndex {
             blocks.prefetchDirectory(Namespace.getVectorIndex(namespace), lastIndex, prefetcher);
             details.prefetchDirectory(Namespace.getVectorIndex(namespace) + DETAILS, lastIndex, prefetcher);
             prefetcher.addRange(
-                    getVacancyField(namespace, 0), VACANCIES_BYTES + (includesAxis ? dimension * Float.BYTES : 0));
+                    getFreeSlotField(namespace, 0), FREE_SLOTS_BYTES + (includesAxis ? dimension * Float.BYTES : 0));
         }
     }
 
     /** Queues the slot that the next vector will get, unless it starts a new block. */
     void prefetchInsertion(long namespace, Prefetcher prefetcher) {
-        if (getVacancyCount(namespace) > 0 || getSlotCount(namespace) % LANE_COUNT != 0) {
+        if (getFreeSlotCount(namespace) > 0 || getSlotCount(namespace) % LANE_COUNT != 0) {
             prefetchSlot(namespace, getNextSlot(namespace), prefetcher);
         }
     }
@@ -185,13 +185,13 @@ public final class VectorIndex {
             return;
         }
         int slot = MemoryRecord.getVectorSlot(record);
-        int vacancyCount = getVacancyCount(namespace);
+        int freeSlotCount = getFreeSlotCount(namespace);
         VectorBlock.excludeColumn(getColumn(namespace, slot));
-        if (vacancyCount + 1 == getSlotCount(namespace)) {
+        if (freeSlotCount + 1 == getSlotCount(namespace)) {
             freeSlots(namespace);
-        } else if (vacancyCount < MAX_VACANCY_COUNT) {
-            putInt(getVacancyField(namespace, vacancyCount), slot);
-            setVacancyCount(namespace, vacancyCount + 1);
+        } else if (freeSlotCount < MAX_FREE_SLOT_COUNT) {
+            putInt(getFreeSlotField(namespace, freeSlotCount), slot);
+            setFreeSlotCount(namespace, freeSlotCount + 1);
         } else {
             moveLastSlot(namespace, slot);
             removeLastSlot(namespace);
@@ -217,7 +217,7 @@ public final class VectorIndex {
         if (!needsSlot(record)) {
             return;
         }
-        if (getVacancyField(namespace, 0) == NULL) {
+        if (getFreeSlotField(namespace, 0) == NULL) {
             createAxis(namespace, LongArrayList.of(record));
         }
         long vector = decoder.findFloats(record, 0);
@@ -233,8 +233,8 @@ public final class VectorIndex {
     private void createAxis(long namespace, LongArrayList records) {
         LongArrayList vectors = LongArrayList.toList(records.longStream().filter(this::needsSlot));
         if (!vectors.isEmpty()) {
-            long vacancies = allocator.allocate(VACANCIES_BYTES + dimension * Float.BYTES);
-            putLong(Namespace.getVectorIndex(namespace) + VACANCIES, vacancies);
+            long freeSlots = allocator.allocate(FREE_SLOTS_BYTES + dimension * Float.BYTES);
+            putLong(Namespace.getVectorIndex(namespace) + FREE_SLOTS, freeSlots);
             Axis.computeAxis(
                     vectors.longStream().map(record -> decoder.findFloats(record, 0)), dimension, getAxis(namespace));
         }
@@ -243,8 +243,8 @@ public final class VectorIndex {
     private int allocateSlot(long namespace) {
         long header = Namespace.getVectorIndex(namespace);
         int slot = getNextSlot(namespace);
-        if (getVacancyCount(namespace) > 0) {
-            setVacancyCount(namespace, getVacancyCount(namespace) - 1);
+        if (getFreeSlotCount(namespace) > 0) {
+            setFreeSlotCount(namespace, getFreeSlotCount(namespace) - 1);
             return slot;
         }
         if (slot % LANE_COUNT == 0) {
@@ -255,12 +255,12 @@ public final class VectorIndex {
         return slot;
     }
 
-    /** Gives {@code slot} the last slot's vector or, if that is vacant, its entry in the full stack of vacancies. */
+    /** Gives {@code slot} the last slot's vector or, if that is free, its entry in the full stack of free slots. */
     private void moveLastSlot(long namespace, int slot) {
         int last = getSlotCount(namespace) - 1;
-        for (int i = 0; i < MAX_VACANCY_COUNT; i++) {
-            if (getInt(getVacancyField(namespace, i)) == last) {
-                putInt(getVacancyField(namespace, i), slot);
+        for (int i = 0; i < MAX_FREE_SLOT_COUNT; i++) {
+            if (getInt(getFreeSlotField(namespace, i)) == last) {
+                putInt(getFreeSlotField(namespace, i), slot);
                 return;
             }
         }
@@ -286,9 +286,9 @@ public final class VectorIndex {
         while (getSlotCount(namespace) > 0) {
             removeLastSlot(namespace);
         }
-        setVacancyCount(namespace, 0);
-        allocator.free(getVacancyField(namespace, 0));
-        putLong(Namespace.getVectorIndex(namespace) + VACANCIES, NULL);
+        setFreeSlotCount(namespace, 0);
+        allocator.free(getFreeSlotField(namespace, 0));
+        putLong(Namespace.getVectorIndex(namespace) + FREE_SLOTS, NULL);
     }
 
     private void prefetchSlot(long namespace, int slot, Prefetcher prefetcher) {
@@ -317,19 +317,19 @@ public final class VectorIndex {
     }
 
     private static int getNextSlot(long namespace) {
-        int vacancyCount = getVacancyCount(namespace);
-        return vacancyCount > 0 ? getInt(getVacancyField(namespace, vacancyCount - 1)) : getSlotCount(namespace);
+        int freeSlotCount = getFreeSlotCount(namespace);
+        return freeSlotCount > 0 ? getInt(getFreeSlotField(namespace, freeSlotCount - 1)) : getSlotCount(namespace);
     }
 
-    private static long getVacancyField(long namespace, int index) {
-        return getLong(Namespace.getVectorIndex(namespace) + VACANCIES) + (long) index * Integer.BYTES;
+    private static long getFreeSlotField(long namespace, int index) {
+        return getLong(Namespace.getVectorIndex(namespace) + FREE_SLOTS) + (long) index * Integer.BYTES;
     }
 
-    private static int getVacancyCount(long namespace) {
-        return getUnsignedShort(Namespace.getVectorIndex(namespace) + VACANCY_COUNT);
+    private static int getFreeSlotCount(long namespace) {
+        return getUnsignedShort(Namespace.getVectorIndex(namespace) + FREE_SLOT_COUNT);
     }
 
-    private static void setVacancyCount(long namespace, int count) {
-        putShort(Namespace.getVectorIndex(namespace) + VACANCY_COUNT, count);
+    private static void setFreeSlotCount(long namespace, int count) {
+        putShort(Namespace.getVectorIndex(namespace) + FREE_SLOT_COUNT, count);
     }
 }

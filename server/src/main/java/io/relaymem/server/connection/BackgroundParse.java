@@ -5,7 +5,7 @@ import io.relaymem.api.RequestException;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.engine.WriteCodec;
 import io.relaymem.engine.vector.VectorType;
-import io.relaymem.server.request.Refusals;
+import io.relaymem.server.request.PreallocatedErrors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ final class BackgroundParse {
 
     private @Nullable Request request;
     private byte @Nullable [] command;
-    private RequestException error = Refusals.OVERLOADED;
+    private RequestException error = PreallocatedErrors.OVERLOADED;
 
     BackgroundParse(Supplier<Request> parser, int wireBytes, long receivedNanos, VectorType vectorType) {
         this.vectorType = vectorType;

@@ -127,9 +127,9 @@ public final class RequestProcessor {
             RecallRequest recall,
             ReplyFormat format,
             int wireBytes,
-            ProbedRecall gate) {
+            ProbedRecall condition) {
         scheduler.acceptLocalRecall(
-                createContext(connection, kind, gate.getNamespaceHash(), format, wireBytes), recall, gate);
+                createContext(connection, kind, condition.getNamespaceHash(), format, wireBytes), recall, condition);
     }
 
     /** Accepts a request of {@code wireBytes}, or answers it with the result of {@link #findRefusal}. */

@@ -103,12 +103,12 @@ public final class FleetRouter implements AutoCloseable {
      * Passes the cluster that owns {@code namespace} to {@code callback}, on the calling {@code loop}. While the slot is changing
      * its owner, that waits briefly. It then gives this node's own cluster if the slot has arrived or stayed, or null if undecided.
      */
-    public void findOwner(byte[] namespace, IoLoop loop, Consumer<@Nullable Shard> callback) {
+    public void findOwner(byte[] namespace, IoLoop loop, Consumer<@Nullable FleetShard> callback) {
         findOwner(HashSlots.computeSlot(namespace), loop, callback, 0);
     }
 
     /** Returns a node of the cluster {@code name}, preferably its leader, or null if the fleet file does not list it. */
-    public @Nullable CompletableFuture<Shard> findCluster(String name) {
+    public @Nullable CompletableFuture<FleetShard> findCluster(String name) {
         RemoteCluster cluster = fleet.clusters.get(name);
         if (cluster == null) {
             transport.requestReload();
@@ -125,7 +125,7 @@ public final class FleetRouter implements AutoCloseable {
     }
 
     /** Returns the other clusters that have slots, as of their last lookups. */
-    public List<Shard> listOtherShards() {
+    public List<FleetShard> listOtherShards() {
         SlotOwners current = getOwners();
         return streamOtherOwners()
                 .map(RemoteCluster::getShard)
@@ -163,7 +163,7 @@ public final class FleetRouter implements AutoCloseable {
         transport.close();
     }
 
-    private void findOwner(int slot, IoLoop loop, Consumer<@Nullable Shard> callback, long heldMs) {
+    private void findOwner(int slot, IoLoop loop, Consumer<@Nullable FleetShard> callback, long heldMs) {
         SlotState state = getTable().entries().getEntry(slot).state();
         String owner = getOwners().findOwner(slot);
         boolean isUndecided = state == SlotState.SEALED || owner == null;
@@ -181,10 +181,10 @@ public final class FleetRouter implements AutoCloseable {
         }
     }
 
-    private Shard createOwnShard() {
+    private FleetShard createOwnShard() {
         NodeConfig config = statusSource.getConfig();
         ClusterView view = statusSource.getView();
-        return new Shard(
+        return new FleetShard(
                 ownName,
                 listOwnSlots(),
                 config.nodes().stream().map(FleetNode::fromAddress).toList(),

@@ -47,7 +47,7 @@ final class RemoteCluster {
     private boolean unreachable;
     private long finishedNanos;
 
-    private CompletableFuture<Shard> lookup;
+    private CompletableFuture<FleetShard> lookup;
     private long lookupId;
     private int attemptCount;
     private int attemptLimit;
@@ -71,8 +71,8 @@ final class RemoteCluster {
     }
 
     /** Returns what is known now, however old. */
-    synchronized Shard getShard() {
-        return new Shard(cluster.name(), cluster.slots(), cluster.nodes(), masterId, epoch, unavailableNodeMask);
+    synchronized FleetShard getShard() {
+        return new FleetShard(cluster.name(), cluster.slots(), cluster.nodes(), masterId, epoch, unavailableNodeMask);
     }
 
     synchronized void updateAddresses(FleetCluster updatedCluster) {
@@ -81,7 +81,7 @@ final class RemoteCluster {
     }
 
     /** Returns a recent result, or that of a lookup which all concurrent callers share. It never fails. */
-    synchronized CompletableFuture<Shard> findMaster() {
+    synchronized CompletableFuture<FleetShard> findMaster() {
         long ageNanos = environment.getNowNanos() - finishedNanos;
         if (lookup.isDone() && ageNanos >= RESULT_TTL_NANOS) {
             lookup = new CompletableFuture<>();

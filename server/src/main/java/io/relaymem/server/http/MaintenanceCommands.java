@@ -12,7 +12,7 @@ import io.relaymem.consensus.view.Membership;
 import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.SettingsChange;
-import io.relaymem.server.request.Refusals;
+import io.relaymem.server.request.PreallocatedErrors;
 import io.relaymem.server.request.ReplicaGateway;
 import java.util.Collections;
 import java.util.List;
@@ -169,7 +169,7 @@ final class MaintenanceCommands {
             case MaintenanceOutcome.Done() -> statusSender.accept(exchange);
             case MaintenanceOutcome.Rejected(String reason) -> exchange.sendError(RequestErrors.createInvalid(reason));
             case MaintenanceOutcome.Unavailable(Refusal refusal, String reason) ->
-                exchange.sendError(Refusals.createError(refusal, reason));
+                exchange.sendError(PreallocatedErrors.createError(refusal, reason));
         }
     }
 }

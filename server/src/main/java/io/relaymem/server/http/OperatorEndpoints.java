@@ -13,7 +13,7 @@ import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.move.MoveAdmin;
 import io.relaymem.server.move.SlotService;
-import io.relaymem.server.request.Refusals;
+import io.relaymem.server.request.PreallocatedErrors;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.security.TokenStore;
 import io.relaymem.server.status.NodeMetrics;
@@ -118,7 +118,7 @@ public final class OperatorEndpoints {
             } else if (replica.isLoaded()) {
                 postHandler.accept(exchange, body);
             } else {
-                exchange.sendError(Refusals.LOADING);
+                exchange.sendError(PreallocatedErrors.LOADING);
             }
         } catch (RequestException e) {
             exchange.sendError(e);
@@ -168,7 +168,7 @@ public final class OperatorEndpoints {
             case MigrationOutcome.Blocked(String reason) ->
                 exchange.sendError(new RequestException(ErrorCode.MIGRATION_BLOCKED, reason));
             case MigrationOutcome.Unavailable(Refusal refusal, String reason) ->
-                exchange.sendError(Refusals.createError(refusal, reason));
+                exchange.sendError(PreallocatedErrors.createError(refusal, reason));
         }
     }
 

@@ -13,7 +13,7 @@ import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.request.Refusals;
+import io.relaymem.server.request.PreallocatedErrors;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.security.TokenStore;
 import io.relaymem.server.status.StatusJson;
@@ -74,7 +74,8 @@ final class StorageEndpoints {
             }
             digestCheck.accept(outcome -> {
                 if (outcome instanceof MigrationOutcome.Unavailable unavailable) {
-                    sendErrorLater(exchange, Refusals.createError(unavailable.refusal(), unavailable.reason()));
+                    sendErrorLater(
+                            exchange, PreallocatedErrors.createError(unavailable.refusal(), unavailable.reason()));
                 } else {
                     start.accept((MigrationOutcome.Checked) outcome);
                 }

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.HashSlots;
 import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.fleet.Shard;
+import io.relaymem.server.fleet.FleetShard;
 import io.relaymem.server.reply.ReplyBuffer;
 import java.util.List;
 
@@ -12,7 +12,7 @@ import java.util.List;
 final class WrongClusterResponse {
     private WrongClusterResponse() {}
 
-    static void encodeResponse(ReplyBuffer buffer, HttpFormat format, byte[] namespace, Shard owner) {
+    static void encodeResponse(ReplyBuffer buffer, HttpFormat format, byte[] namespace, FleetShard owner) {
         int slot = HashSlots.computeSlot(namespace);
         List<String> addresses = owner.listNodesMasterFirst().stream()
                 .map(FleetNode::formatHttpAddress)

@@ -101,7 +101,7 @@ public final class Sockets {
 
     /** Resolves this node's own {@code host}. The first call can wait for DNS, so it must not run on an event loop. */
     public static InetSocketAddress resolveAddress(String host, int port) {
-        return new InetSocketAddress(HostNames.getListenAddress(host), port);
+        return new InetSocketAddress(HostNameResolver.getListenAddress(host), port);
     }
 
     /** Listens on {@code address} and distributes the connections among {@code loops} in turn. */

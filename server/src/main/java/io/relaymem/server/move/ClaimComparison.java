@@ -1,7 +1,7 @@
 package io.relaymem.server.move;
 
 import io.relaymem.api.HashSlots;
-import io.relaymem.engine.move.OwnerFindings;
+import io.relaymem.engine.move.OwnerCheckResult;
 import io.relaymem.engine.move.OwnerHint;
 import io.relaymem.server.move.SlotClaims.Claim;
 import io.relaymem.server.move.SlotClaims.Range;
@@ -43,7 +43,7 @@ final class ClaimComparison {
         return problem;
     }
 
-    OwnerFindings createFindings(long highestOwnVersion) {
+    OwnerCheckResult createFindings(long highestOwnVersion) {
         Map<OwnerHint, BitSet> slotsByOwner = new LinkedHashMap<>();
         for (int slot = 0; slot < owners.length; slot++) {
             if (owners[slot] != null) {
@@ -51,10 +51,10 @@ final class ClaimComparison {
             }
         }
         // A claimed version can be one below the table's.
-        return new OwnerFindings(
+        return new OwnerCheckResult(
                 Math.max(highestVersion + 1, highestOwnVersion) + 1,
                 slotsByOwner.entrySet().stream()
-                        .map(entry -> new OwnerFindings.Transfer(entry.getValue(), entry.getKey()))
+                        .map(entry -> new OwnerCheckResult.Transfer(entry.getValue(), entry.getKey()))
                         .toList());
     }
 

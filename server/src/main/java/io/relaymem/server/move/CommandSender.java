@@ -7,7 +7,7 @@ import io.relaymem.server.config.ConfigException;
 import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.RecordFiles;
 import io.relaymem.server.fleet.FleetRouter;
-import io.relaymem.server.fleet.Shard;
+import io.relaymem.server.fleet.FleetShard;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +73,7 @@ final class CommandSender {
     }
 
     private CompletableFuture<Destination> findDestination(String cluster) {
-        CompletableFuture<Shard> shard = fleet.findCluster(cluster);
+        CompletableFuture<FleetShard> shard = fleet.findCluster(cluster);
         return shard == null
                 ? CompletableFuture.failedFuture(new ConfigException("the fleet file has no cluster " + cluster))
                 : shard.thenApplyAsync(

@@ -20,7 +20,7 @@ import io.relaymem.server.config.FleetNode;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.RecordFiles;
 import io.relaymem.server.config.SlotRange;
-import io.relaymem.server.fleet.Shard;
+import io.relaymem.server.fleet.FleetShard;
 import io.relaymem.server.security.TokenEntry;
 import java.util.BitSet;
 import java.util.List;
@@ -179,7 +179,7 @@ public final class MoveAdmin {
 
     private Reply requestAdmission(MoveRequests.Start request, BitSet slots, boolean isRecorded) {
         service.getFleet().reloadFile();
-        CompletableFuture<Shard> target = service.getFleet().findCluster(request.to());
+        CompletableFuture<FleetShard> target = service.getFleet().findCluster(request.to());
         if (target == null) {
             throw RequestErrors.createInvalid("to must name another cluster in the fleet file of this node, got "
                     + RequestErrors.quoteValue(request.to()));
@@ -214,7 +214,7 @@ public final class MoveAdmin {
         BitSet slots = SlotRange.toBitSet(request.slots());
         boolean isOwner = table.entries().matchesAll(slots, entry -> entry.state() == SlotState.OWNED);
         if (!request.isRecorded() && !isOwner) {
-            requireRoom(table, slots, request);
+            requireCapacity(table, slots, request);
         }
         var _ = calls.commitCommand(new MoveCommand.Admit(new SlotTable.SourceKey(request.from(), request.keyHash())));
         return new Reply(
@@ -223,7 +223,7 @@ public final class MoveAdmin {
                         new MoveRequests.Admission(table.entries().getHighestVersion(), isOwner)));
     }
 
-    private void requireRoom(SlotTable table, BitSet slots, MoveRequests.Admit request) {
+    private void requireCapacity(SlotTable table, BitSet slots, MoveRequests.Admit request) {
         if (table.isRetired()) {
             throw createBlocked("is being removed");
         }

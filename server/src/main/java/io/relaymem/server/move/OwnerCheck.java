@@ -4,7 +4,7 @@ import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.consensus.numbering.RestoreJumps;
 import io.relaymem.engine.move.MoveCommand;
 import io.relaymem.engine.move.OutgoingMove;
-import io.relaymem.engine.move.OwnerFindings;
+import io.relaymem.engine.move.OwnerCheckResult;
 import io.relaymem.engine.move.SlotEntry;
 import io.relaymem.engine.move.SlotTable;
 import java.util.BitSet;
@@ -109,7 +109,7 @@ final class OwnerCheck {
         }
     }
 
-    private MoveCommand createCommand(OwnerFindings findings) {
+    private MoveCommand createCommand(OwnerCheckResult findings) {
         if (lostMove == null) {
             return new MoveCommand.ConfirmRestore(context.initialization(), context.getBackupIndex(), findings);
         }

@@ -6,7 +6,7 @@ import io.relaymem.engine.move.MoveCommand;
 import io.relaymem.engine.move.MoveStatus;
 import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.request.ClusterBarrier;
-import io.relaymem.server.request.Refusals;
+import io.relaymem.server.request.PreallocatedErrors;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -49,7 +49,7 @@ record ReplicaCalls(SlotService service) {
         MoveContext context = service.getParts().context();
         return callReplica(result -> context.submitCommand(command, status -> {
             if (status == null) {
-                result.completeExceptionally(Refusals.createError(
+                result.completeExceptionally(PreallocatedErrors.createError(
                         Refusal.NO_LEADER, "no leader committed the step in time; the request is safe to repeat"));
             } else {
                 result.complete(status);

@@ -18,7 +18,7 @@ import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.WorkerPool;
-import io.relaymem.server.request.Refusals;
+import io.relaymem.server.request.PreallocatedErrors;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.security.NodeTls;
 import java.security.SecureRandom;
@@ -231,7 +231,7 @@ public final class SlotService implements MovePorts {
     Parts getParts() {
         Parts loaded = parts;
         if (loaded == null) {
-            throw Refusals.LOADING;
+            throw PreallocatedErrors.LOADING;
         }
         return loaded;
     }

@@ -7,15 +7,15 @@ import io.relaymem.consensus.request.NamespaceHashes;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.view.ReportView;
 import io.relaymem.server.request.BarrierKeys;
-import io.relaymem.server.request.RecallGate;
-import io.relaymem.server.request.Refusals;
+import io.relaymem.server.request.PreallocatedErrors;
+import io.relaymem.server.request.RecallCondition;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The report of one recall that its client confirms, and the decision when to execute it. Safety does not depend on that
  * time: waiting only makes it likely that the other nodes' reports confirm the result.
  */
-public final class ProbedRecall implements RecallGate {
+public final class ProbedRecall implements RecallCondition {
     private static final int MAX_PROVISIONAL_COUNT = 3;
     private static final long APPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -57,7 +57,7 @@ public final class ProbedRecall implements RecallGate {
         }
         this.view = reports.getView();
         if (view.hasLostIndexes() && reports.engineSource().get().getSlotTable().namesOwnIndex(request, view::isLost)) {
-            throw Refusals.getError(Refusal.INDEX_LOST);
+            throw PreallocatedErrors.getError(Refusal.INDEX_LOST);
         }
         this.reports = reports;
         this.header = reports.createHeader(view);

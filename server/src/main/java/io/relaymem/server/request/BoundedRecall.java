@@ -62,7 +62,7 @@ final class BoundedRecall implements RecallSink {
         }
         if (exceedsLimit()) {
             buffer.clear();
-            throw Refusals.REPLY_TOO_LARGE;
+            throw PreallocatedErrors.REPLY_TOO_LARGE;
         }
         if (truncated) {
             // Frees the direct memory now, because the thread's next reply may be much later.
@@ -131,10 +131,10 @@ final class BoundedRecall implements RecallSink {
     @Override
     public void checkDeadline() {
         if (recall.cancelled) {
-            throw Refusals.CANCELLED;
+            throw PreallocatedErrors.CANCELLED;
         }
         if (hasPassed(recall.getDeadlineNanos())) {
-            throw Refusals.SCAN_TIMEOUT;
+            throw PreallocatedErrors.SCAN_TIMEOUT;
         }
     }
 }

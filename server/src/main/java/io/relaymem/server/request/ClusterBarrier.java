@@ -24,6 +24,6 @@ public record ClusterBarrier<T>(long deadlineNanos, Supplier<T> reader, Completa
 
     @Override
     public void refuse(Refusal refusal) {
-        result.completeExceptionally(Refusals.getError(refusal));
+        result.completeExceptionally(PreallocatedErrors.getError(refusal));
     }
 }

@@ -7,7 +7,7 @@ import io.relaymem.engine.query.ListCursor;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** A recall that waits for its read barrier or its gate, and then for its execution. */
+/** A recall that waits for its read barrier or its condition, and then for its execution. */
 final class PendingRecall extends PendingRequest implements ReadSubmission, RecallQueue.Entry {
     final RecallRequest request;
 
@@ -18,7 +18,7 @@ final class PendingRecall extends PendingRequest implements ReadSubmission, Reca
     boolean deferred;
 
     /** Null if the replica decides when the recall runs. */
-    final @Nullable RecallGate gate;
+    final @Nullable RecallCondition condition;
 
     /** Whether the request stays open after the reply of the next execution. */
     boolean provisional;
@@ -31,9 +31,9 @@ final class PendingRecall extends PendingRequest implements ReadSubmission, Reca
 
     private long minIndex;
 
-    PendingRecall(RequestContext context, RecallRequest request, @Nullable RecallGate gate) {
+    PendingRecall(RequestContext context, RecallRequest request, @Nullable RecallCondition condition) {
         super(context, 2 * context.wireBytes());
-        this.gate = gate;
+        this.condition = condition;
         this.request = request;
         this.minIndex = ListCursor.computeMinIndex(request);
     }

@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Executes one loop's recalls that have passed their barrier or gate, in time slices, or passes them to the workers. */
+/** Executes one loop's recalls that have passed their barrier or condition, in time slices, or passes them to the workers. */
 final class RecallScheduler {
     private static final long EXPIRY_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -99,7 +99,8 @@ final class RecallScheduler {
         }
         for (PendingRecall recall = expiredRecalls.poll(); recall != null; recall = expiredRecalls.poll()) {
             if (!tryDefer(recall)) {
-                scheduler.failRequest(recall, recall.cancelled ? Refusals.CANCELLED : Refusals.OVERLOADED);
+                scheduler.failRequest(
+                        recall, recall.cancelled ? PreallocatedErrors.CANCELLED : PreallocatedErrors.OVERLOADED);
             }
         }
     }
@@ -111,11 +112,11 @@ final class RecallScheduler {
     /** Returns true if {@code recall} can run now, and otherwise refuses or suspends it. */
     boolean prepareExecution(PendingRecall recall) {
         if (recall.session.transport.isClosed() || recall.isExpired(scheduler.getNowNanos())) {
-            scheduler.failRequest(recall, Refusals.OVERLOADED);
+            scheduler.failRequest(recall, PreallocatedErrors.OVERLOADED);
             return false;
         }
         if (recall.cancelled) {
-            scheduler.failRequest(recall, Refusals.CANCELLED);
+            scheduler.failRequest(recall, PreallocatedErrors.CANCELLED);
             return false;
         }
         if (!recall.session.hasSpaceForReply(recall)) {
@@ -123,7 +124,7 @@ final class RecallScheduler {
             return false;
         }
         if (scheduler.replica.isQuarantined()) {
-            scheduler.failRequest(recall, Refusals.getError(Refusal.RECOVERING));
+            scheduler.failRequest(recall, PreallocatedErrors.getError(Refusal.RECOVERING));
             return false;
         }
         return scheduler.authorizeRequest(recall);

@@ -31,17 +31,17 @@ final class RequestAdmission {
     @Nullable
     RequestException findRefusal(ClientSession session, RequestKind kind, byte[] namespace, long nowNanos) {
         if (nowNanos - session.refuseUntilNanos < 0) {
-            return Refusals.OVERLOADED;
+            return PreallocatedErrors.OVERLOADED;
         }
         // The last quarter of the memory is reserved for connections that have nothing in flight.
         if (computeNodeBytes() >= (session.inFlightCount == 0 ? maxInFlightBytes : maxInFlightBytes / 4 * 3)) {
-            return Refusals.OVERLOADED;
+            return PreallocatedErrors.OVERLOADED;
         }
         AdmissionController controller = getController(kind);
         boolean admitted = !controller.isOverLimit(nowNanos)
                 || controller.admitRequest(
                         NamespaceHash.computeHash(namespace), session.inFlightCount, activeConnectionCount, nowNanos);
-        return admitted ? null : Refusals.OVERLOADED;
+        return admitted ? null : PreallocatedErrors.OVERLOADED;
     }
 
     /** Returns whether half of the memory is in use, and {@code session} has at least an equal share of its loop's part of that half. */

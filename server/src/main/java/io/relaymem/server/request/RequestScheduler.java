@@ -41,7 +41,7 @@ public final class RequestScheduler {
     /** Only the replica's thread uses it. */
     final BatchQueue<PendingRequest> completions;
 
-    private final GatedRecalls gatedRecalls;
+    private final ConditionalRecalls conditionalRecalls;
     private final LargeWriteThrottle largeWrites;
     private final ReplyBuffer replyBuffer = new ReplyBuffer();
     private final RequestCounters counters = new RequestCounters();
@@ -59,7 +59,7 @@ public final class RequestScheduler {
         submissions = new BatchQueue<>(ports.replicaLoop(), this::submitToReplica);
         completions = new BatchQueue<>(ports.loop(), this::handleCompletions);
         recalls = new RecallScheduler(this);
-        gatedRecalls = new GatedRecalls(this);
+        conditionalRecalls = new ConditionalRecalls(this);
         largeWrites = new LargeWriteThrottle(nowNanos);
     }
 
@@ -79,7 +79,9 @@ public final class RequestScheduler {
 
     /** Returns why a request must be refused, or null. It needs only the namespace, so the rest need not be parsed. */
     public @Nullable RequestException findRefusal(ClientSession session, RequestKind kind, byte[] namespace) {
-        return replica.isLoaded() ? admission.findRefusal(session, kind, namespace, nowNanos) : Refusals.LOADING;
+        return replica.isLoaded()
+                ? admission.findRefusal(session, kind, namespace, nowNanos)
+                : PreallocatedErrors.LOADING;
     }
 
     /** Returns the type in which writes store their vectors. */
@@ -104,7 +106,7 @@ public final class RequestScheduler {
         PendingRequest pending = switch (request) {
             case WriteRequest write ->
                 new PendingWrite(context, write, command == null ? WriteCodec.encode(write, getVectorType()) : command);
-            case RecallRequest recall -> new PendingRecall(context, recall, /* gate= */ null);
+            case RecallRequest recall -> new PendingRecall(context, recall, /* condition= */ null);
         };
         admitRequest(pending);
         if (!pending.ordered || pending.session.order.addRequest(pending)) {
@@ -115,30 +117,30 @@ public final class RequestScheduler {
     }
 
     /**
-     * Like {@link #acceptRequest}, but executes {@code recall} on this node's applied state when {@code gate} allows it,
-     * without visiting the replica. The gate is responsible for freshness and for {@code min_index}.
+     * Like {@link #acceptRequest}, but executes {@code recall} on this node's applied state when {@code condition} allows it,
+     * without visiting the replica. The condition is responsible for freshness and for {@code min_index}.
      */
-    public void acceptLocalRecall(RequestContext context, RecallRequest recall, RecallGate gate) {
+    public void acceptLocalRecall(RequestContext context, RecallRequest recall, RecallCondition condition) {
         Preconditions.checkArgument(!context.format().isOrdered(), "a local recall needs an unordered format");
-        PendingRecall pending = new PendingRecall(context, recall, gate);
+        PendingRecall pending = new PendingRecall(context, recall, condition);
         admitRequest(pending);
         counters.countProbedRecall();
-        gatedRecalls.pollGate(pending);
+        conditionalRecalls.pollCondition(pending);
     }
 
-    /** Reports that partitions have advanced, to at most {@code index}, for a waiting {@link RecallGate}. Any thread may call it. */
+    /** Reports that partitions have advanced, to at most {@code index}, for a waiting {@link RecallCondition}. Any thread may call it. */
     public void onApplied(long index) {
-        if (gatedRecalls.recordAppliedIndex(index)) {
+        if (conditionalRecalls.recordAppliedIndex(index)) {
             ports.loop().execute(() -> {});
         }
     }
 
     /**
-     * Applies entries for which a {@link RecallGate} waits, instead of blocking until another thread has. Returns whether it
+     * Applies entries for which a {@link RecallCondition} waits, instead of blocking until another thread has. Returns whether it
      * found any. See journal/applying-beside-recalls.md.
      */
     public boolean tryApplyAwaitedEntries() {
-        PendingRecall recall = gatedRecalls.findOldestRecall();
+        PendingRecall recall = conditionalRecalls.findOldestRecall();
         return recall != null && replica.tryApplyEntries(NamespaceHashes.getSlot(recall.namespaceHash));
     }
 
@@ -161,7 +163,7 @@ public final class RequestScheduler {
     /** Executes recalls for about {@code timeSliceNanos}, and starts the requests that waited for finished ones. */
     public void executeRequests(long timeSliceNanos) {
         refreshTime();
-        gatedRecalls.pollGates();
+        conditionalRecalls.pollConditions();
         largeWrites.sendDueReplies(nowNanos);
         recalls.executeRecalls(timeSliceNanos);
         startUnblockedRequests();
@@ -240,7 +242,7 @@ public final class RequestScheduler {
     private void handleSentReply(PendingRequest request) {
         request.session.transport.scheduleFlush();
         if (request instanceof PendingRecall recall && recall.provisional) {
-            gatedRecalls.pollGate(recall);
+            conditionalRecalls.pollCondition(recall);
         } else {
             if (!(request instanceof PendingWrite write && write.outcome instanceof WriteOutcome.Redirected)) {
                 counters.countSuccess(request.kind);
@@ -269,18 +271,18 @@ public final class RequestScheduler {
         if (recalls.hasQueuedRecalls() || !submissions.isEmpty()) {
             return 0;
         }
-        long gateWaitNanos = gatedRecalls.prepareWait(nowNanos);
-        return admission.hasOpenRequests() ? Math.min(gateWaitNanos, OPEN_REQUEST_WAIT_NANOS) : Long.MAX_VALUE;
+        long conditionWaitNanos = conditionalRecalls.prepareWait(nowNanos);
+        return admission.hasOpenRequests() ? Math.min(conditionWaitNanos, OPEN_REQUEST_WAIT_NANOS) : Long.MAX_VALUE;
     }
 
     private void startUnblockedRequests() {
         for (PendingRequest request = unblockedRequests.poll(); request != null; request = unblockedRequests.poll()) {
             request.updateDeadline();
             if (request.followsUnknownOutcome) {
-                failRequest(request, Refusals.PREDECESSOR_UNDECIDED);
+                failRequest(request, PreallocatedErrors.PREDECESSOR_UNDECIDED);
             } else if (request.isTooLateForReplica(nowNanos)) {
                 // Through the replica, each request of a dependent chain would take another iteration.
-                failRequest(request, Refusals.OVERLOADED);
+                failRequest(request, PreallocatedErrors.OVERLOADED);
             } else if (authorizeRequest(request)) {
                 startRequest(request);
             }
@@ -368,7 +370,7 @@ public final class RequestScheduler {
 
     private void handleRefusal(PendingRequest request, Refusal refusal) {
         admission.recordReplicaRefusal(request, nowNanos);
-        failRequest(request, Refusals.getError(refusal));
+        failRequest(request, PreallocatedErrors.getError(refusal));
     }
 
     private void admitRequest(PendingRequest pending) {

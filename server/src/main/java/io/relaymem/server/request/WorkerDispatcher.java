@@ -65,7 +65,7 @@ final class WorkerDispatcher {
             return;
         }
         if (recall.isTooLateForWorker(startNanos)) {
-            scheduler.failRequest(recall, Refusals.SCAN_TOO_LATE);
+            scheduler.failRequest(recall, PreallocatedErrors.SCAN_TOO_LATE);
             releaseWorker(recall);
             return;
         }
@@ -113,6 +113,6 @@ final class WorkerDispatcher {
             // This thread's next reply, to any client, uses the same buffer.
             buffer.clear();
         }
-        throw Refusals.NO_REPLY_MEMORY;
+        throw PreallocatedErrors.NO_REPLY_MEMORY;
     }
 }

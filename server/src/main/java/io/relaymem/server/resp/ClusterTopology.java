@@ -8,7 +8,7 @@ import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.fleet.FleetRouter;
-import io.relaymem.server.fleet.Shard;
+import io.relaymem.server.fleet.FleetShard;
 import io.relaymem.server.zone.Zones;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -43,10 +43,10 @@ record ClusterTopology(
     }
 
     void writeSlots(RespWriter writer) {
-        List<Shard> shards = listShards();
+        List<FleetShard> shards = listShards();
         writer.writeArrayHeader(
                 shards.stream().mapToInt(shard -> shard.slots().size()).sum());
-        for (Shard shard : shards) {
+        for (FleetShard shard : shards) {
             shard.slots().forEach(range -> writeSlotRange(writer, shard, range));
         }
     }
@@ -60,7 +60,7 @@ record ClusterTopology(
     /** The state is that of this cluster alone: clients that see "fail" would stop using the healthy clusters too. */
     String formatClusterInfo(@Nullable UUID restoreSourceId) {
         boolean isAvailable = view.servesRecalls() || view.leader() != ClusterView.NO_NODE;
-        List<Shard> shards = listShards();
+        List<FleetShard> shards = listShards();
         return joinLines(
                 "cluster_state:" + (isAvailable ? "ok" : "fail"),
                 "cluster_slots_assigned:" + HashSlots.SLOT_COUNT,
@@ -128,9 +128,9 @@ record ClusterTopology(
         return fleet == null ? config.listSlots() : fleet.listOwnSlots();
     }
 
-    private List<Shard> listShards() {
-        List<Shard> shards = new ArrayList<>(fleet == null ? List.of() : fleet.listOtherShards());
-        shards.add(new Shard(
+    private List<FleetShard> listShards() {
+        List<FleetShard> shards = new ArrayList<>(fleet == null ? List.of() : fleet.listOtherShards());
+        shards.add(new FleetShard(
                 config.clusterName(),
                 listOwnSlots(),
                 config.nodes().stream().map(FleetNode::fromAddress).toList(),
@@ -143,7 +143,7 @@ record ClusterTopology(
         return shards;
     }
 
-    private static void writeSlotRange(RespWriter writer, Shard shard, SlotRange range) {
+    private static void writeSlotRange(RespWriter writer, FleetShard shard, SlotRange range) {
         List<FleetNode> nodes = shard.listAvailableNodesMasterFirst();
         writer.writeArrayHeader(2 + nodes.size());
         writer.writeInteger(range.first());
@@ -180,7 +180,7 @@ record ClusterTopology(
                 : (view.unavailableNodeMask() & (1 << peerId)) != 0;
     }
 
-    private String formatNode(Shard shard, FleetNode node) {
+    private String formatNode(FleetShard shard, FleetNode node) {
         boolean isMaster = node.id() == shard.masterId();
         boolean isThisNode = node.id() == config.nodeId() && shard.name().equals(config.clusterName());
         boolean hasFailed = !isThisNode && !shard.isAvailable(node);

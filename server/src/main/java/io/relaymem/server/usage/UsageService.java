@@ -22,7 +22,7 @@ import io.relaymem.engine.quota.QuotaTable;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.request.ClusterBarrier;
-import io.relaymem.server.request.Refusals;
+import io.relaymem.server.request.PreallocatedErrors;
 import io.relaymem.server.request.ReplicaGateway;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -147,7 +147,7 @@ public final class UsageService {
         CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
         replica.submitSettingsEntry(change.encodeEntry(table), outcome -> {
             if (outcome instanceof MaintenanceOutcome.Unavailable(Refusal refusal, String reason)) {
-                result.completeExceptionally(Refusals.createError(refusal, reason));
+                result.completeExceptionally(PreallocatedErrors.createError(refusal, reason));
             } else if (change.isInForce(replica.getEngine().getQuotas())) {
                 LOGGER.info(
                         "An operator changed the quota of prefix {}: max_bytes {}, max_total_bytes {}, remove {}",
@@ -174,7 +174,7 @@ public final class UsageService {
 
     private CompletableFuture<String> runReport(Supplier<String> report) {
         if (!reportPermits.tryAcquire()) {
-            return CompletableFuture.failedFuture(Refusals.OVERLOADED);
+            return CompletableFuture.failedFuture(PreallocatedErrors.OVERLOADED);
         }
         return submitBarrier()
                 .thenApplyAsync(_ -> report.get(), reportExecutor)
@@ -183,7 +183,7 @@ public final class UsageService {
 
     private CompletableFuture<Boolean> submitBarrier() {
         if (!replica.isLoaded()) {
-            return CompletableFuture.failedFuture(Refusals.LOADING);
+            return CompletableFuture.failedFuture(PreallocatedErrors.LOADING);
         }
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         long deadlineNanos = MonotonicClock.getNanos() + BARRIER_TIMEOUT.toNanos();

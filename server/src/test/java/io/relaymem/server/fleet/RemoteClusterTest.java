@@ -33,7 +33,7 @@ class RemoteClusterTest implements RemoteCluster.Environment {
 
     @Test
     void sharesOneQueryAmongCallersUntilTheResultExpires() {
-        CompletableFuture<Shard> lookup = cluster.findMaster();
+        CompletableFuture<FleetShard> lookup = cluster.findMaster();
         assertThat(cluster.findMaster()).isNotDone();
         sendReply(1, Role.LEADER);
 
@@ -49,7 +49,7 @@ class RemoteClusterTest implements RemoteCluster.Environment {
 
     @Test
     void findsTheNewLeaderWhenTheOldOneIsSilent() {
-        CompletableFuture<Shard> lookup = cluster.findMaster();
+        CompletableFuture<FleetShard> lookup = cluster.findMaster();
         timeouts.remove().run();
         sendReply(2, Role.SERVING);
         assertThat(lookup).isNotDone();
@@ -62,7 +62,7 @@ class RemoteClusterTest implements RemoteCluster.Environment {
     @ParameterizedTest
     @EnumSource(names = {"SERVING", "NOT_SERVING"})
     void waitsForTheNewLeaderOfADistantCluster(Role formerLeaderRole) {
-        CompletableFuture<Shard> lookup = cluster.findMaster();
+        CompletableFuture<FleetShard> lookup = cluster.findMaster();
         timeouts.remove().run();
         timeouts.remove().run();
         sendReply(1, formerLeaderRole);
@@ -74,7 +74,7 @@ class RemoteClusterTest implements RemoteCluster.Environment {
 
     @Test
     void omitsTheNodesThatTheLeaderReportsAsUnavailable() {
-        CompletableFuture<Shard> lookup = cluster.findMaster();
+        CompletableFuture<FleetShard> lookup = cluster.findMaster();
 
         cluster.onReply(RoleDatagram.decodeBytes(
                 new RoleDatagram(Role.LEADER, queries.getLast().lookupId(), 1, 1, 1 << 2).encodeBytes()));
@@ -86,7 +86,7 @@ class RemoteClusterTest implements RemoteCluster.Environment {
 
     @Test
     void prefersAServingNodeWhenNoneLeads() {
-        CompletableFuture<Shard> lookup = cluster.findMaster();
+        CompletableFuture<FleetShard> lookup = cluster.findMaster();
         sendReply(1, Role.NOT_SERVING);
         sendReply(3, Role.SERVING);
         sendReply(2, Role.NOT_SERVING);
@@ -97,7 +97,7 @@ class RemoteClusterTest implements RemoteCluster.Environment {
 
     @Test
     void ignoresRepliesToAnotherLookupOrFromAnUnknownNode() {
-        CompletableFuture<Shard> lookup = cluster.findMaster();
+        CompletableFuture<FleetShard> lookup = cluster.findMaster();
         cluster.onReply(new RoleDatagram(Role.LEADER, queries.getLast().lookupId() + (1 << 16), 2, 1, 0));
         sendReply(4, Role.LEADER);
 
@@ -106,7 +106,7 @@ class RemoteClusterTest implements RemoteCluster.Environment {
 
     @Test
     void rotatesThroughAnUnreachableClusterWithoutDelayingClients() {
-        CompletableFuture<Shard> lookup = cluster.findMaster();
+        CompletableFuture<FleetShard> lookup = cluster.findMaster();
         runAllTimeouts();
         assertMaster(lookup, 2);
 
@@ -141,7 +141,7 @@ class RemoteClusterTest implements RemoteCluster.Environment {
         }
     }
 
-    private static void assertMaster(CompletableFuture<Shard> lookup, int expectedNodeId) {
+    private static void assertMaster(CompletableFuture<FleetShard> lookup, int expectedNodeId) {
         assertThat(lookup).isDone();
         assertThat(lookup.join().masterId()).isEqualTo(expectedNodeId);
     }

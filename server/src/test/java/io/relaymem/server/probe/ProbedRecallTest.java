@@ -10,7 +10,7 @@ import io.relaymem.consensus.view.LastWriteTable;
 import io.relaymem.consensus.view.ReportView;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.MemoryEngine;
-import io.relaymem.server.request.RecallGate;
+import io.relaymem.server.request.RecallCondition;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -29,8 +29,8 @@ class ProbedRecallTest {
                     /* repeats= */ false,
                     /* nowNanos= */ 0);
 
-            assertThat(recall.poll(0)).isEqualTo(RecallGate.Action.WAIT);
-            assertThat(recall.poll(MILLISECONDS.toNanos(500))).isEqualTo(RecallGate.Action.ANSWER);
+            assertThat(recall.poll(0)).isEqualTo(RecallCondition.Action.WAIT);
+            assertThat(recall.poll(MILLISECONDS.toNanos(500))).isEqualTo(RecallCondition.Action.ANSWER);
         }
     }
 
@@ -47,15 +47,15 @@ class ProbedRecallTest {
                     new RecallRequest.Get(new byte[] {'n'}, new byte[] {'m'}, RecallRequest.LINEARIZABLE, false),
                     /* repeats= */ false,
                     /* nowNanos= */ 0);
-            assertThat(recall.poll(0)).isEqualTo(RecallGate.Action.WAIT);
+            assertThat(recall.poll(0)).isEqualTo(RecallCondition.Action.WAIT);
 
             committedWrites.raiseGlobalBound(1);
-            assertThat(recall.poll(MILLISECONDS.toNanos(3))).isEqualTo(RecallGate.Action.WAIT);
+            assertThat(recall.poll(MILLISECONDS.toNanos(3))).isEqualTo(RecallCondition.Action.WAIT);
 
             // No probe of this recall can see a commit that arrives after the wait.
             committedWrites.raiseGlobalBound(2);
             engine.applyControl(1);
-            assertThat(recall.poll(MILLISECONDS.toNanos(4))).isEqualTo(RecallGate.Action.ANSWER);
+            assertThat(recall.poll(MILLISECONDS.toNanos(4))).isEqualTo(RecallCondition.Action.ANSWER);
         }
     }
 }

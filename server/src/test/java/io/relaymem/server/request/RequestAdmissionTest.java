@@ -65,6 +65,6 @@ class RequestAdmissionTest {
                 new WriteRequest(NAME, NAME, Collections.nCopies(400, remember)),
                 null);
 
-        assertThat(scheduler.findRefusal(session, RequestKind.BATCH, NAME)).isSameAs(Refusals.OVERLOADED);
+        assertThat(scheduler.findRefusal(session, RequestKind.BATCH, NAME)).isSameAs(PreallocatedErrors.OVERLOADED);
     }
 }

@@ -304,8 +304,8 @@ class RequestOrderTest {
 
         assertThat(client.readValue()).asString().contains("OUTCOME_UNKNOWN");
         assertThat(client.readValues(2))
-                .allSatisfy(
-                        reply -> assertThat(reply).asString().contains(Refusals.PREDECESSOR_UNDECIDED.getMessage()));
+                .allSatisfy(reply ->
+                        assertThat(reply).asString().contains(PreallocatedErrors.PREDECESSOR_UNDECIDED.getMessage()));
         assertThat(client.readValue()).isEqualTo(List.of(0L, "$-1", List.of()));
     }
 

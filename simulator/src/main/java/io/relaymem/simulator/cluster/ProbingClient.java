@@ -8,7 +8,7 @@ import io.relaymem.consensus.view.ReportView;
 import io.relaymem.server.probe.NodeReports;
 import io.relaymem.server.probe.ProbedRecall;
 import io.relaymem.server.request.BarrierKeys;
-import io.relaymem.server.request.RecallGate;
+import io.relaymem.server.request.RecallCondition;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,19 +25,19 @@ public final class ProbingClient {
     public final class Execution {
         private final SimulatedNode node;
         private final NodeReports reports;
-        private final ProbedRecall gate;
+        private final ProbedRecall condition;
         private boolean finished;
 
         private Execution(SimulatedNode node, boolean repeats) {
             this.node = node;
             this.reports = node.getProbeReports();
-            this.gate =
+            this.condition =
                     new ProbedRecall(reports, request, repeats, node.getClock().getMonotonicNanos());
         }
 
-        /** Returns the gate, for a caller that runs the recall on a simulated loop instead of {@link #pollReply}. */
-        public ProbedRecall getGate() {
-            return gate;
+        /** Returns the condition, for a caller that runs the recall on a simulated loop instead of {@link #pollReply}. */
+        public ProbedRecall getCondition() {
+            return condition;
         }
 
         /** Returns whether the last reply was sent, or the process has ended. */
@@ -48,20 +48,23 @@ public final class ProbingClient {
 
         /** Returns the node's time until it answers even if it applies nothing. */
         public long getRemainingNanos() {
-            return gate.getDeadlineNanos() - node.getClock().getMonotonicNanos();
+            return condition.getDeadlineNanos() - node.getClock().getMonotonicNanos();
         }
 
         /** Returns the reply that the node sends now, if any. */
         public @Nullable Reply pollReply() {
-            RecallGate.Action action = isFinished()
-                    ? RecallGate.Action.WAIT
-                    : gate.poll(node.getClock().getMonotonicNanos());
-            if (action == RecallGate.Action.WAIT) {
+            RecallCondition.Action action = isFinished()
+                    ? RecallCondition.Action.WAIT
+                    : condition.poll(node.getClock().getMonotonicNanos());
+            if (action == RecallCondition.Action.WAIT) {
                 return null;
             }
-            finished = action == RecallGate.Action.ANSWER;
+            finished = action == RecallCondition.Action.ANSWER;
             try {
-                return new Reply(gate.getHeader(), gate.getReportedIndex(), RecallAttempt.executeRecall(node, request));
+                return new Reply(
+                        condition.getHeader(),
+                        condition.getReportedIndex(),
+                        RecallAttempt.executeRecall(node, request));
             } catch (RequestException _) {
                 // The engine refuses while it loads a snapshot. An error is the last reply.
                 finished = true;

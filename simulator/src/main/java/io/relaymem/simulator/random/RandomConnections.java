@@ -124,11 +124,12 @@ public final class RandomConnections {
         }
         cluster.getMachines()
                 .forEach(machine -> client.receiveReply(ProbingClient.readReport(machine, request.namespace())));
-        ProbedRecall gate = execution.getGate();
-        Call call = createRecall(request).withGate(gate, reply -> {
+        ProbedRecall condition = execution.getCondition();
+        Call call = createRecall(request).withCondition(condition, reply -> {
             if (reply instanceof Call.Served(long index, List<Memory> memories)) {
                 RecallAttempt.Served result = new RecallAttempt.Served(index, memories, List.of());
-                client.receiveReply(new ProbingClient.Reply(gate.getHeader(), gate.getReportedIndex(), result));
+                client.receiveReply(
+                        new ProbingClient.Reply(condition.getHeader(), condition.getReportedIndex(), result));
             }
         });
         probingConnections

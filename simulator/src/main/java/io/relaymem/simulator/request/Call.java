@@ -5,7 +5,7 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.api.Request;
 import io.relaymem.api.WriteRequest;
 import io.relaymem.api.parse.RequestKind;
-import io.relaymem.server.request.RecallGate;
+import io.relaymem.server.request.RecallCondition;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.model.Memory;
 import java.util.List;
@@ -34,11 +34,11 @@ public final class Call {
     int paddingBytes;
 
     @Nullable
-    RecallGate gate;
+    RecallCondition condition;
 
     Consumer<Reply> listener = _ -> {};
 
-    /** Whether the gate keeps the request open after the reply that is encoded next. */
+    /** Whether the condition keeps the request open after the reply that is encoded next. */
     boolean provisional;
 
     // Both are on the node's clock.
@@ -65,9 +65,9 @@ public final class Call {
         return withExecutionTime(300 * EventQueue.MICROSECOND);
     }
 
-    /** Lets {@code recallGate} decide instead of the replica. {@code replyListener} also receives provisional replies. */
-    public Call withGate(RecallGate recallGate, Consumer<Reply> replyListener) {
-        gate = recallGate;
+    /** Lets {@code recallCondition} decide instead of the replica. {@code replyListener} also receives provisional replies. */
+    public Call withCondition(RecallCondition recallCondition, Consumer<Reply> replyListener) {
+        condition = recallCondition;
         listener = replyListener;
         return this;
     }

@@ -149,8 +149,9 @@ public final class SimulatedConnection implements ClientSession.Transport, Reply
                 AccessCheck.UNRESTRICTED);
         if (refusal != null) {
             session.completeWithError(session.reserveReply(format), format, refusal);
-        } else if (call.gate != null) {
-            scheduler.acceptLocalRecall(context, (RecallRequest) call.request, new ObservedGate(call.gate, call));
+        } else if (call.condition != null) {
+            scheduler.acceptLocalRecall(
+                    context, (RecallRequest) call.request, new ObservedCondition(call.condition, call));
         } else {
             scheduler.acceptRequest(context, call.request, /* command= */ null);
         }

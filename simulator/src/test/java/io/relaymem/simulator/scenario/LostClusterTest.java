@@ -9,7 +9,7 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.engine.move.MoveCommand;
 import io.relaymem.engine.move.MoveStatus;
-import io.relaymem.engine.move.OwnerFindings;
+import io.relaymem.engine.move.OwnerCheckResult;
 import io.relaymem.engine.move.OwnerHint;
 import io.relaymem.engine.move.SlotState;
 import io.relaymem.simulator.cluster.CrashKind;
@@ -179,7 +179,7 @@ class LostClusterTest {
         fenceWithoutAnswer(restored);
 
         MoveStatus status = restored.commitCommand(new MoveCommand.ConfirmRestore(
-                new MoveCommand.Initialize("c1", new BitSet()), backupIndex, new OwnerFindings(9, List.of())));
+                new MoveCommand.Initialize("c1", new BitSet()), backupIndex, new OwnerCheckResult(9, List.of())));
 
         assertThat(status).isEqualTo(MoveStatus.OUTDATED);
     }
@@ -249,7 +249,7 @@ class LostClusterTest {
         long moveId = script.getTable(script.source).outgoing().move().id();
 
         assertThat(script.source.commitCommand(
-                        new MoveCommand.Reclaim(moveId, lostIndex + 1, new OwnerFindings(9, List.of()))))
+                        new MoveCommand.Reclaim(moveId, lostIndex + 1, new OwnerCheckResult(9, List.of()))))
                 .isEqualTo(MoveStatus.TOO_EARLY);
     }
 

@@ -142,7 +142,7 @@ public final class LocalDisk implements Disk {
     private static boolean isRegularFile(Path path) throws IOException {
         try {
             return Files.readAttributes(path, BasicFileAttributes.class).isRegularFile();
-        } catch (NoSuchFileException deletedMeanwhile) {
+        } catch (NoSuchFileException deletedConcurrently) {
             return false;
         }
     }

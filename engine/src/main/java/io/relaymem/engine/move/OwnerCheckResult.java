@@ -9,7 +9,7 @@ import java.util.List;
  * @param version above every version that any of them knows; the slots that stay get it
  * @param transfers the slots that another cluster owns at a higher version
  */
-public record OwnerFindings(long version, List<Transfer> transfers) {
+public record OwnerCheckResult(long version, List<Transfer> transfers) {
     /** Slots with their present owner. */
     public record Transfer(BitSet slots, OwnerHint owner) {}
 
@@ -18,8 +18,8 @@ public record OwnerFindings(long version, List<Transfer> transfers) {
                 .putList(transfers, (transfer, writer) -> transfer.owner.encode(writer.putSlots(transfer.slots)));
     }
 
-    static OwnerFindings decode(FieldReader input) {
-        return new OwnerFindings(
+    static OwnerCheckResult decode(FieldReader input) {
+        return new OwnerCheckResult(
                 input.getLong(), input.getList(reader -> new Transfer(reader.getSlots(), OwnerHint.decode(reader))));
     }
 }

@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Resolves this node's own host name, and limits for how long the JVM caches any name. */
-public final class HostNames {
-    private static final Logger LOGGER = LoggerFactory.getLogger(HostNames.class);
+public final class HostNameResolver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HostNameResolver.class);
 
     /** Above a minute, so that the systemd unit's limit of 10 starts in 10 minutes is never reached. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(90);
@@ -26,7 +26,7 @@ public final class HostNames {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
     private static final Map<String, InetAddress> LISTEN_ADDRESSES = new ConcurrentHashMap<>();
 
-    private HostNames() {}
+    private HostNameResolver() {}
 
     /** Must precede the first lookup. By default, the JVM keeps an address for 30 s and a failure for 10 s. */
     public static void configureCache() {
@@ -38,7 +38,7 @@ public final class HostNames {
 
     /** The result never changes, so that all ports listen on the address whose exposure was checked. */
     static InetAddress getListenAddress(String host) {
-        return LISTEN_ADDRESSES.computeIfAbsent(host, HostNames::waitForLocalAddress);
+        return LISTEN_ADDRESSES.computeIfAbsent(host, HostNameResolver::waitForLocalAddress);
     }
 
     /** After a boot or a move, the name can be missing or still have the old address. */

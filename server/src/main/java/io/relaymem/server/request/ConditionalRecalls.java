@@ -8,8 +8,8 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's recalls that wait for their {@link RecallGate}. */
-final class GatedRecalls {
+/** One loop's recalls that wait for their {@link RecallCondition}. */
+final class ConditionalRecalls {
     private static final long NO_INDEX = Long.MAX_VALUE;
 
     private final RequestScheduler scheduler;
@@ -20,38 +20,38 @@ final class GatedRecalls {
     private volatile long awaitedIndex = NO_INDEX;
     private final AtomicLong maxAppliedIndex = new AtomicLong();
 
-    /** Whether a partition may have advanced since the gates were last polled. */
+    /** Whether a partition may have advanced since the conditions were last polled. */
     private volatile boolean hasProgress;
 
-    GatedRecalls(RequestScheduler scheduler) {
+    ConditionalRecalls(RequestScheduler scheduler) {
         this.scheduler = scheduler;
     }
 
-    /** Queues, keeps or fails {@code recall}, as its gate decides. */
-    void pollGate(PendingRecall recall) {
+    /** Queues, keeps or fails {@code recall}, as its condition decides. */
+    void pollCondition(PendingRecall recall) {
         if (tryRelease(recall)) {
             scheduler.recalls.enqueueRecall(recall);
         }
     }
 
-    /** Keeps or fails {@code recall}, unless its gate lets it run. */
+    /** Keeps or fails {@code recall}, unless its condition lets it run. */
     private boolean tryRelease(PendingRecall recall) {
-        RecallGate.Action action;
+        RecallCondition.Action action;
         try {
-            action = Objects.requireNonNull(recall.gate).poll(scheduler.getNowNanos());
+            action = Objects.requireNonNull(recall.condition).poll(scheduler.getNowNanos());
         } catch (RequestException e) {
             scheduler.failRequest(recall, e);
             return false;
         }
-        if (action == RecallGate.Action.WAIT) {
+        if (action == RecallCondition.Action.WAIT) {
             waitingRecalls.add(recall);
             return false;
         }
-        recall.provisional = action == RecallGate.Action.ANSWER_PROVISIONALLY;
+        recall.provisional = action == RecallCondition.Action.ANSWER_PROVISIONALLY;
         return true;
     }
 
-    void pollGates() {
+    void pollConditions() {
         if (hasProgress) {
             hasProgress = false;
         }
@@ -65,14 +65,14 @@ final class GatedRecalls {
         releasedRecalls.clear();
     }
 
-    /** Publishes the lowest awaited index, and returns the nanoseconds until the gates must be polled again. */
+    /** Publishes the lowest awaited index, and returns the nanoseconds until the conditions must be polled again. */
     long prepareWait(long nowNanos) {
         long minIndex = NO_INDEX;
         long waitNanos = Long.MAX_VALUE;
         for (PendingRecall recall : waitingRecalls) {
-            RecallGate gate = Objects.requireNonNull(recall.gate);
-            minIndex = Math.min(minIndex, gate.getAwaitedIndex());
-            waitNanos = Math.min(waitNanos, gate.getDeadlineNanos() - nowNanos);
+            RecallCondition condition = Objects.requireNonNull(recall.condition);
+            minIndex = Math.min(minIndex, condition.getAwaitedIndex());
+            waitNanos = Math.min(waitNanos, condition.getDeadlineNanos() - nowNanos);
         }
         if (awaitedIndex != minIndex) {
             awaitedIndex = minIndex;

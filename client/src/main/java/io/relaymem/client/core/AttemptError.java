@@ -3,4 +3,4 @@ package io.relaymem.client.core;
 import io.relaymem.api.ErrorCode;
 
 /** The error of one attempt; {@code retryAfterMs} is 0 if the node gave no hint. */
-public record Refusal(ErrorCode code, String message, long retryAfterMs) {}
+public record AttemptError(ErrorCode code, String message, long retryAfterMs) {}

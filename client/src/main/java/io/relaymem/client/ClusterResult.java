@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slots those that the answer covers; null if the cluster has never taken part in a move
  */
-record ClusterAnswer(Object result, @Nullable List<SlotRange> slots, InetSocketAddress source) {
+record ClusterResult(Object result, @Nullable List<SlotRange> slots, InetSocketAddress source) {
     /** {@code cluster} is the one that was asked. */
     BitSet getCoveredSlots(ClusterLayout cluster) {
         return SlotRange.toBitSet(Objects.requireNonNullElse(slots, cluster.slots()));

@@ -1,7 +1,7 @@
 package io.relaymem.engine.copy;
 
 /** The frames of a chunk. Each is its type's ordinal, a 32-bit length, and that many bytes. The ordinals are stored in logs. */
-enum FrameType {
+enum ExportFrameType {
     /** The name of the namespace that the following frames change. */
     NAMESPACE,
     /** Deletes all memories of the namespace. */

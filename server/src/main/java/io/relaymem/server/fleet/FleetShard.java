@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param masterId the node to which clients are sent: the leader or, without one, a node that answers
  */
-public record Shard(
+public record FleetShard(
         String name, List<SlotRange> slots, List<FleetNode> nodes, int masterId, long epoch, int unavailableNodeMask) {
     /**
      * Clients fail if a slot has no master, so that node always counts as available. All nodes do if the mask leaves no
@@ -22,8 +22,8 @@ public record Shard(
                 || 2 * Integer.bitCount(unavailableNodeMask) > nodes.size();
     }
 
-    Shard withSlots(List<SlotRange> newSlots) {
-        return new Shard(name, newSlots, nodes, masterId, epoch, unavailableNodeMask);
+    FleetShard withSlots(List<SlotRange> newSlots) {
+        return new FleetShard(name, newSlots, nodes, masterId, epoch, unavailableNodeMask);
     }
 
     public FleetNode getMaster() {

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The connections to one node and its observed responsiveness. */
-final class Node {
+final class RemoteNode {
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** Applies while other nodes serve. Otherwise all clients would greet a restarted node with TLS handshakes at once. */
@@ -56,7 +56,7 @@ final class Node {
     private long neededSinceNanos;
     private Proximity proximity = Proximity.NEAR;
 
-    Node(ClientCore core, ClusterRouter router, InetSocketAddress address, long nowNanos) {
+    RemoteNode(ClientCore core, ClusterRouter router, InetSocketAddress address, long nowNanos) {
         this.core = core;
         this.router = router;
         this.address = address;
@@ -220,7 +220,7 @@ final class Node {
             core.onRefused(
                     call,
                     this,
-                    new Refusal(
+                    new AttemptError(
                             ErrorCode.TOO_LARGE,
                             "request has " + size + " bytes; the limit is " + Limits.MAX_REQUEST_BYTES,
                             0),

@@ -9,7 +9,7 @@ import java.util.Objects;
 
 /** The errors with fixed messages. They are preallocated, so that refusing is much cheaper than serving. */
 @SuppressWarnings("StaticAssignmentOfThrowable") // A RequestException is immutable and has no stack trace.
-public final class Refusals {
+public final class PreallocatedErrors {
     public static final RequestException LOADING =
             new RequestException(ErrorCode.RECOVERING, "this node is loading its data; use another node");
 
@@ -39,7 +39,7 @@ public final class Refusals {
         }
     }
 
-    private Refusals() {}
+    private PreallocatedErrors() {}
 
     public static RequestException getError(Refusal refusal) {
         return Objects.requireNonNull(BY_REFUSAL.get(refusal));

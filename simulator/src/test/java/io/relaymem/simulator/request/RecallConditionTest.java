@@ -3,7 +3,7 @@ package io.relaymem.simulator.request;
 import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.server.request.RecallGate;
+import io.relaymem.server.request.RecallCondition;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.script.Script;
 import java.util.ArrayList;
@@ -12,12 +12,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
-/** A gated recall is answered provisionally, and again when its index is applied or its gate's deadline passes. */
-class RecallGateTest extends RequestScenario {
+/** A conditional recall is answered provisionally, and again when its index is applied or its condition's deadline passes. */
+class RecallConditionTest extends RequestScenario {
     private final SimulatedNode node = script.getNode(LEADER_ID);
     private final List<Integer> memoryCounts = new ArrayList<>();
 
-    private final class NextEntryGate implements RecallGate {
+    private final class NextEntryCondition implements RecallCondition {
         private final long awaitedIndex = node.getEngine().getAppliedIndex() + 1;
         private final long deadlineNanos = node.getClock().getMonotonicNanos() + 10 * MILLISECOND;
         private int pollCount;
@@ -45,7 +45,7 @@ class RecallGateTest extends RequestScenario {
 
     @Test
     void appliedIndexWakesTheLoop() {
-        Call call = sendGatedRecall();
+        Call call = sendConditionalRecall();
         script.commitWrite(LEADER_ID);
         server.runUntilIdle();
 
@@ -55,7 +55,7 @@ class RecallGateTest extends RequestScenario {
 
     @Test
     void deadlineWakesTheLoop() {
-        Call call = sendGatedRecall();
+        Call call = sendConditionalRecall();
         server.runUntilIdle();
 
         assertThat(memoryCounts).containsExactly(0, 0);
@@ -67,21 +67,23 @@ class RecallGateTest extends RequestScenario {
         List<String> answeredNames = new ArrayList<>();
         AtomicBoolean hasLaterArrived = new AtomicBoolean();
         var connection = server.openConnection(Protocol.RESP_UNORDERED);
-        RecallGate earlierGate = new ConditionGate(hasLaterArrived::get);
-        connection.sendCall(createRecall(Script.NAMESPACE).withGate(earlierGate, _ -> answeredNames.add("earlier")));
+        RecallCondition earlierCondition = new SuppliedCondition(hasLaterArrived::get);
+        connection.sendCall(
+                createRecall(Script.NAMESPACE).withCondition(earlierCondition, _ -> answeredNames.add("earlier")));
         script.commitWrite(LEADER_ID);
 
-        RecallGate laterGate = new ConditionGate(() -> !hasLaterArrived.getAndSet(true));
-        connection.sendCall(createRecall(Script.NAMESPACE).withGate(laterGate, _ -> answeredNames.add("later")));
+        RecallCondition laterCondition = new SuppliedCondition(() -> !hasLaterArrived.getAndSet(true));
+        connection.sendCall(
+                createRecall(Script.NAMESPACE).withCondition(laterCondition, _ -> answeredNames.add("later")));
         server.runUntilIdle();
 
         assertThat(answeredNames).containsExactly("earlier", "later");
     }
 
-    private final class ConditionGate implements RecallGate {
+    private final class SuppliedCondition implements RecallCondition {
         private final BooleanSupplier isOpen;
 
-        ConditionGate(BooleanSupplier isOpen) {
+        SuppliedCondition(BooleanSupplier isOpen) {
             this.isOpen = isOpen;
         }
 
@@ -101,11 +103,11 @@ class RecallGateTest extends RequestScenario {
         }
     }
 
-    private Call sendGatedRecall() {
+    private Call sendConditionalRecall() {
         return server.openConnection(Protocol.RESP_UNORDERED)
                 .sendCall(createRecall(Script.NAMESPACE)
-                        .withGate(
-                                new NextEntryGate(),
+                        .withCondition(
+                                new NextEntryCondition(),
                                 reply -> memoryCounts.add(
                                         ((Call.Served) reply).memories().size())));
     }

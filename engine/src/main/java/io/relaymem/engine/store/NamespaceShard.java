@@ -10,7 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The lock and the pins of the namespaces whose names hash to one part of the {@link NamespaceTable}. */
-public final class Shard extends ShardLock {
+public final class NamespaceShard extends ShardLock {
     /** Pins by namespace; null if there is none. Readers change it under the read lock and this object's monitor. */
     private @Nullable Long2ObjectMap<List<Pin>> pins;
 

@@ -8,7 +8,7 @@ import io.relaymem.consensus.time.TimeConfirmation;
 import org.jspecify.annotations.Nullable;
 
 /** A write that this node has not answered yet. */
-final class PendingWrite {
+final class RoutedWrite {
     /** The {@link #requiredEpoch} of a write that any epoch may append. */
     static final long ANY_EPOCH = 0;
 
@@ -40,7 +40,7 @@ final class PendingWrite {
     private final WriteBarrier barrier;
     private final long deadlineNanos;
 
-    PendingWrite(WriteSubmission submission, long holdEndNanos, long requiredEpoch, WriteBarrier barrier) {
+    RoutedWrite(WriteSubmission submission, long holdEndNanos, long requiredEpoch, WriteBarrier barrier) {
         this.barrier = barrier;
         this.submission = submission;
         this.namespaceHash = submission.getNamespaceHash();

@@ -1,12 +1,12 @@
 package io.relaymem.client.core;
 
 /** A token bucket that limits extra attempts to a fraction of the requests, so that they cannot multiply the load. */
-final class Budget {
+final class TokenBucket {
     private final double tokensPerRequest;
     private final double capacity;
     private double tokens;
 
-    Budget(double tokensPerRequest, int capacity) {
+    TokenBucket(double tokensPerRequest, int capacity) {
         this.tokensPerRequest = tokensPerRequest;
         this.capacity = capacity;
         tokens = capacity;

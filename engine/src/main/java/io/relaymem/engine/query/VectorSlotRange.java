@@ -5,6 +5,6 @@ import io.relaymem.engine.vector.QueryWeights;
 import io.relaymem.engine.vector.VectorBlock;
 
 /** The vector slots of one step of a search. {@code startSlot} starts a block. */
-record SlotRange(VectorIndex vectors, long namespace, int startSlot, int slotCount, QueryWeights query) {
+record VectorSlotRange(VectorIndex vectors, long namespace, int startSlot, int slotCount, QueryWeights query) {
     static final int MAX_SLOT_COUNT = VectorBlock.MAX_SCANNED_LANE_COUNT;
 }

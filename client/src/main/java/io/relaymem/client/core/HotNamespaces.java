@@ -4,7 +4,7 @@ package io.relaymem.client.core;
  * Finds the few namespaces that each have over a 32nd of a cluster's recalls. One of them can overload its preferred node,
  * while all nodes can cache them. Namespaces that share a bucket are counted together.
  */
-final class PopularNamespaces {
+final class HotNamespaces {
     private static final int BUCKET_COUNT = 1_024;
     private static final int HALVING_PERIOD = 4_096;
 
@@ -14,7 +14,7 @@ final class PopularNamespaces {
     private final short[] counts = new short[BUCKET_COUNT];
     private int recallCount;
 
-    /** Counts a recall, and returns whether its namespace is popular. */
+    /** Counts a recall, and returns whether its namespace is hot. */
     boolean recordRecall(long namespaceHash) {
         if (++recallCount == HALVING_PERIOD) {
             recallCount = 0;
