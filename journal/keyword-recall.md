@@ -66,7 +66,7 @@ without the floor of one unique term. None changed the recall at 10 by more than
 
 ## Time
 
-On 2 of 32 AMD EPYC vCPUs of a busy machine, where runs differ by up to a third. docs/search.md has the searches.
+On 2 of 32 AMD EPYC vCPUs of a busy machine, where runs differ by up to a third. [The figures](figures-of-interfaces.md#keyword-and-hybrid-search) have the searches.
 
 | Indexing 500,000 memories | Seconds |
 |---|---|

@@ -26,7 +26,7 @@ its scores, and then searches ten namespaces at a time in full, best first, unti
 conda-forge has no langgraph-checkpoint-postgres, so the suite compares with its recorded results: 4 seeds of 500 batches, and a graph.
 Four inserted faults each failed that comparison: a bound without the refresh time, a search of only the first ten namespaces, equality that
 ignores values, and a put that leaves old records. Of the package's own `test_store.py`, 31 tests pass, 33 for other distances and vector types were skipped, and the one for SQL migrations cannot apply.
-[Its differences](../docs/langgraph.md#differences-from-postgresstore) are from reading its source. Copying them, such as 10 < 9, would return wrong answers.
+[Its differences](../docs/clients/langgraph.md#differences-from-postgresstore) are from reading its source. Copying them, such as 10 < 9, would return wrong answers.
 
 ## Speed
 

@@ -1,6 +1,6 @@
 # Embedding text for the MCP server
 
-The local model has 384 dimensions, and a cluster has 64. [docs/mcp.md](../docs/mcp.md) has the data, its credits and the main
+The local model has 384 dimensions, and a cluster has 64. [The figures](figures-of-interfaces.md#mcp-recall-quality) have the data, its credits and the main
 table. The figures here are the share of questions with a correct memory first / among the first 10, at 64 dimensions. The
 variants that the committed study omits were computed from the same vectors by a script that is not kept.
 

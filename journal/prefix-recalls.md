@@ -29,7 +29,7 @@ Python client, the TypeScript client and an MCP server meanwhile wrote and read 
 ## Results
 
 `python python/benchmarks/compare_stores.py`, medians in ms, with everything on 2 of 32 AMD EPYC vCPUs of a busy machine. The runs are hours apart, so compare each pair.
-[The store's page](../docs/langgraph.md#speed) has all operations.
+[The store's page](figures-of-interfaces.md#langgraph-store) has all operations.
 
 | Operation | Before | PostgreSQL | With prefix recalls and base64 (0d869a45) | PostgreSQL | 2966185d | PostgreSQL |
 |---|---|---|---|---|---|---|
@@ -69,7 +69,7 @@ A hybrid search ranks the memories with the model's tag. A memory without a vali
 weights need a statistic that only the node has. The earlier matcher listed up to 5,000 memories with their vectors in each recall.
 
 **Wrong guess:** that hybrid search could only add to the vectors. The first run of the MCP tests ranked `Bán laptop` above `Bàn laptop` for the query `Bàn laptop`: folding made them tie, and the newer one got the better keyword rank at twice the weight.
-A token with accents is now also a term as written, and equal keyword scores share a rank. LoCoMo was run once, after those two fixes; [the results](../docs/mcp.md#recall-quality) miss the aims of 66% on turns and 78% on facts by 0.8 and 2.1 points.
+A token with accents is now also a term as written, and equal keyword scores share a rank. LoCoMo was run once, after those two fixes; [the results](figures-of-interfaces.md#mcp-recall-quality) miss the aims of 66% on turns and 78% on facts by 0.8 and 2.1 points.
 
 | Median of alternating calls, ms; nodes of this build, all on 2 vCPUs | This server | That of 1da26b19 |
 |---|---|---|

@@ -5,7 +5,7 @@ memory. Seconds do the same with `gt`. A `created_at_ms` that was written in sec
 next cleanup, and an expiry time given as `ttl_ms` kept it for 57 years.
 
 **Decision.** `TimeChecks` refuses these when a request is parsed, which all interfaces share: HTTP, RESP, imports, the
-command line, the MCP server and the clients. [The docs](../docs/queries.md#time-units) have the ranges. Durations of the
+command line, the MCP server and the clients. [The docs](../docs/reference/filters.md#time-units) have the ranges. Durations of the
 settings already had ranges, and names or suffixes with their unit.
 
 | Option (all reasoned) | Why not |

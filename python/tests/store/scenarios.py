@@ -1,6 +1,6 @@
 """Seeded sequences of operations and a graph, whose results any LangGraph store must reproduce.
 
-They avoid what `PostgresStore` 3.0.5 leaves undefined or gets wrong; see "Differences" in docs/langgraph.md.
+They avoid what `PostgresStore` 3.0.5 leaves undefined or gets wrong; see "Differences" in docs/clients/langgraph.md.
 """
 
 import json

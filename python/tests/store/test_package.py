@@ -34,7 +34,7 @@ def create_repository(directory):
 
 
 @pytest.mark.parametrize(
-    ("create_source", "page"), [(build_wheel, "python/README.md"), (create_repository, "docs/langgraph.md")]
+    ("create_source", "page"), [(build_wheel, "python/README.md"), (create_repository, "docs/clients/langgraph.md")]
 )
 def test_installed_package_runs_the_documented_examples(tmp_path, create_source, page):
     # The environment inherits the dependencies from the base interpreter.

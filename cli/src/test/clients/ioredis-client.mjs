@@ -1,4 +1,4 @@
-// Executes commands with ioredis, configured as in docs/redis-clients.md. ScriptClient defines the line protocol.
+// Executes commands with ioredis, configured as in docs/clients/redis.md. ScriptClient defines the line protocol.
 import { readFileSync } from "node:fs";
 import process from "node:process";
 import { createInterface } from "node:readline";

@@ -1,4 +1,4 @@
-"""Executes commands with redis-py, configured as in docs/redis-clients.md."""
+"""Executes commands with redis-py, configured as in docs/clients/redis.md."""
 
 import os
 import sys

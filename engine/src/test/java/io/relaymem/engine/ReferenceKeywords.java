@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Computes keyword and hybrid results by the formulas of docs/search.md, from the texts of a whole namespace. */
+/** Computes keyword and hybrid results by the formulas of docs/reference/search.md, from the texts of a whole namespace. */
 final class ReferenceKeywords {
     /** The English stop words among the words of the tests. */
     private static final Set<String> STOP_TERMS = Set.of("the", "what", "is");

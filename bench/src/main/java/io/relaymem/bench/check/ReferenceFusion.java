@@ -12,7 +12,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Ranks a hybrid search by the formulas of docs/search.md, for the generated texts. Scores are in units of 1e-7 until the end. */
+/** Ranks a hybrid search by the formulas of docs/reference/search.md, for the generated texts. Scores are in units of 1e-7 until the end. */
 final class ReferenceFusion {
     private static final Pattern PART = Pattern.compile("[0-9]+|[a-z]+");
     private static final double SCALE = 1e7;

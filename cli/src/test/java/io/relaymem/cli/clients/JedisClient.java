@@ -16,7 +16,7 @@ import redis.clients.jedis.SslOptions;
 import redis.clients.jedis.exceptions.JedisException;
 import redis.clients.jedis.util.SafeEncoder;
 
-/** Jedis, configured as in docs/redis-clients.md. */
+/** Jedis, configured as in docs/clients/redis.md. */
 final class JedisClient implements CommandClient {
     private static final String STORE_PASSWORD = "changeit";
 

@@ -16,7 +16,7 @@ import io.lettuce.core.protocol.CommandArgs;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 
-/** Lettuce, configured as in docs/redis-clients.md. */
+/** Lettuce, configured as in docs/clients/redis.md. */
 final class LettuceClient implements CommandClient {
     private final RedisClusterClient client;
     private final RedisClusterCommands<String, String> commands;

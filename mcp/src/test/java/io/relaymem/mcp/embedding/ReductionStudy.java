@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Prints the retrieval quality of each way to reduce the local model's vectors, as the table in docs/mcp.md. The
+ * Prints the retrieval quality of each way to reduce the local model's vectors, for journal/figures-of-interfaces.md. The
  * arguments are {@code locomo10.json}, {@code xquad.en.json}, and a file with one sentence on each line to fit axes on.
  */
 final class ReductionStudy {

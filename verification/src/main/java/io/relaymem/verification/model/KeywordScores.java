@@ -6,7 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The BM25 scores of one keyword search, by the formula of docs/search.md and the known words of {@link Contents#createText}. */
+/** The BM25 scores of one keyword search, by the formula of docs/reference/search.md and the known words of {@link Contents#createText}. */
 final class KeywordScores {
     private final Map<StoredMemory, Double> scores = new HashMap<>();
 
