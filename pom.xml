@@ -15,16 +15,19 @@
 
   <modules>
     <module>api</module>
+    <module>config</module>
     <module>consensus</module>
     <module>engine</module>
     <module>storage</module>
     <module>server</module>
     <module>client</module>
+    <module>admin</module>
     <module>cluster</module>
     <module>simulator</module>
     <module>verification</module>
     <module>bench</module>
     <module>cli</module>
+    <module>tools</module>
     <module>mcp</module>
     <module>peers</module>
     <module>test-runner</module>
@@ -38,6 +41,11 @@
     <output.directory>target</output.directory>
     <!-- Records hold byte arrays to avoid copies, and enum ordinals are part of the versioned formats. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
+    <!-- The script `relaymem` passes the commit. -->
+    <relaymem.revision>unknown</relaymem.revision>
+    <!-- The manifest of a module that a JVM starts from lists its libraries, which the script puts beside its jar. -->
+    <jar.addClasspath>false</jar.addClasspath>
+    <jar.mainClass/>
   </properties>
 
   <dependencyManagement>
@@ -116,8 +124,23 @@
         <version>1.6.8</version>
       </dependency>
       <dependency>
+        <groupId>com.google.guava</groupId>
+        <artifactId>guava</artifactId>
+        <version>33.8.0-jre</version>
+      </dependency>
+      <dependency>
         <groupId>io.relaymem</groupId>
         <artifactId>relaymem-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.relaymem</groupId>
+        <artifactId>relaymem-config</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.relaymem</groupId>
+        <artifactId>relaymem-admin</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -163,6 +186,11 @@
       <dependency>
         <groupId>io.relaymem</groupId>
         <artifactId>relaymem-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.relaymem</groupId>
+        <artifactId>relaymem-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
     </dependencies>
@@ -212,6 +240,20 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
+        <configuration>
+          <!-- The revision may be the only change. -->
+          <forceCreation>true</forceCreation>
+          <archive>
+            <manifest>
+              <addClasspath>${jar.addClasspath}</addClasspath>
+              <mainClass>${jar.mainClass}</mainClass>
+            </manifest>
+            <manifestEntries>
+              <Specification-Version>${project.version}</Specification-Version>
+              <Implementation-Version>${project.version}+${relaymem.revision}</Implementation-Version>
+            </manifestEntries>
+          </archive>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>

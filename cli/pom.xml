@@ -9,8 +9,8 @@
   <artifactId>relaymem-cli</artifactId>
 
   <properties>
-    <!-- The script `relaymem` passes the commit. -->
-    <relaymem.revision>unknown</relaymem.revision>
+    <jar.mainClass>io.relaymem.cli.Main</jar.mainClass>
+    <jar.addClasspath>true</jar.addClasspath>
   </properties>
 
   <dependencies>
@@ -20,15 +20,22 @@
     </dependency>
     <dependency>
       <groupId>io.relaymem</groupId>
+      <artifactId>relaymem-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.relaymem</groupId>
       <artifactId>relaymem-simulator</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.relaymem</groupId>
       <artifactId>relaymem-verification</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.relaymem</groupId>
       <artifactId>relaymem-bench</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -47,47 +54,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-shade-plugin</artifactId>
-        <version>3.6.2</version>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals>
-              <goal>shade</goal>
-            </goals>
-            <configuration>
-              <createDependencyReducedPom>false</createDependencyReducedPom>
-              <outputFile>${project.build.directory}/relaymem.jar</outputFile>
-              <filters>
-                <filter>
-                  <artifact>*:*</artifact>
-                  <excludes>
-                    <exclude>**/module-info.class</exclude>
-                    <exclude>META-INF/MANIFEST.MF</exclude>
-                    <exclude>META-INF/*.SF</exclude>
-                    <exclude>META-INF/*.?SA</exclude>
-                  </excludes>
-                </filter>
-              </filters>
-              <transformers>
-                <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
-                <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
-                  <mainClass>io.relaymem.cli.Main</mainClass>
-                  <manifestEntries>
-                    <Specification-Version>${project.version}</Specification-Version>
-                    <Implementation-Version>${project.version}+${relaymem.revision}</Implementation-Version>
-                    <Multi-Release>true</Multi-Release>
-                  </manifestEntries>
-                </transformer>
-              </transformers>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

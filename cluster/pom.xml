@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>io.relaymem</groupId>
+      <artifactId>relaymem-admin</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.relaymem</groupId>
       <artifactId>relaymem-server</artifactId>
     </dependency>
     <dependency>
@@ -30,7 +34,7 @@
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>
     </dependency>
-  <dependency>
+    <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>

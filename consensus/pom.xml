@@ -7,4 +7,11 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>relaymem-consensus</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.relaymem</groupId>
+      <artifactId>relaymem-api</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -19,7 +19,16 @@
     </dependency>
     <dependency>
       <groupId>io.relaymem</groupId>
+      <artifactId>relaymem-admin</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.relaymem</groupId>
       <artifactId>relaymem-cluster</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.modelcontextprotocol.sdk</groupId>
@@ -64,7 +73,7 @@
             </goals>
             <configuration>
               <createDependencyReducedPom>false</createDependencyReducedPom>
-              <outputFile>${project.build.directory}/relaymem.jar</outputFile>
+              <outputFile>${project.build.directory}/shaded/relaymem-mcp-${project.version}.jar</outputFile>
               <filters>
                 <filter>
                   <artifact>*:*</artifact>

@@ -9,17 +9,18 @@ jdk.jcmd,jdk.jfr,jdk.management,jdk.net,jdk.unsupported
 readonly DISTRIBUTED_PATHS=(
   CHANGELOG.md LICENSE README.md docs journal monitoring python
   typescript package.json package-lock.json server/src/main/resources/io/relaymem/server/http/openapi.json
-  cluster/src/main/resources/io/relaymem/cluster/{node-jvm.options,relaymem.service}
+  cluster/src/main/resources/io/relaymem/cluster/relaymem.service
+  server/src/main/resources/io/relaymem/server/launch/node-jvm.options
   simulator/src/test/resources/mutations
 )
 
 # Creates the directory $1 with the contents of the archive.
 assemble_distribution() {
-  local output_directory=$1 module jar_file
+  local output_directory=$1 module jar_directory
   mkdir -p "$output_directory"/{bin,lib}
-  for module in cli mcp; do
-    jar_file=$(find_jar "$module")
-    cp "$jar_file" "$output_directory/lib/relaymem-$module.jar"
+  for module in tools mcp; do
+    jar_directory=$(find_jar_directory "$module")
+    cp "$jar_directory"/*.jar "$output_directory/lib"
   done
   "$JAVA_HOME/bin/jlink" --add-modules "$RUNTIME_MODULES" --no-header-files --no-man-pages --generate-cds-archive \
     --output "$output_directory/runtime" >&2 ||

@@ -95,15 +95,15 @@ run_concurrently() {
   return "$exit_status"
 }
 
-build_jars() {
-  find_jar cli >/dev/null
+prepare_jars() {
+  find_jar tools >/dev/null
   find_jar mcp >/dev/null
 }
 
 prepare_class_archive() {
   local jar_file
-  jar_file=$(find_jar cli)
-  [[ -f ${jar_file%.jar}.jsa ]] || build_class_archive "$jar_file" >/dev/null
+  jar_file=$(find_jar server)
+  [[ -f ${jar_file%.jar}.jsa ]] || build_class_archive >/dev/null
 }
 
 compile_tests() {
@@ -113,12 +113,12 @@ compile_tests() {
 
 run_all_tests() {
   local modules jar_file
-  install_test_tools build_jars
-  jar_file=$(find_jar cli)
+  install_test_tools prepare_jars
+  jar_file=$(find_jar tools)
   run_concurrently prepare_distribution prepare_class_archive compile_tests
   lock_build
-  # The modules that depend on the most others have the longest tests, so they start first.
-  mapfile -t modules < <(sed -nE 's|.*<module>(.*)</module>|\1|p' pom.xml | tac)
+  # The modules that depend on the most others have the longest tests, so they start first. Those of cli cover tools.
+  mapfile -t modules < <(sed -nE 's|.*<module>(.*)</module>|\1|p' pom.xml | grep -vx tools | tac)
   "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 -cp "test-runner/target/classes:$(<test-runner/target/test-classpath)" \
     "-Dtest.jar.cli=$jar_file" io.relaymem.testrunner.TestRunner "${modules[@]}" </dev/null 9>&-
 }

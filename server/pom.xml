@@ -8,10 +8,19 @@
   </parent>
   <artifactId>relaymem-server</artifactId>
 
+  <properties>
+    <jar.mainClass>io.relaymem.server.NodeMain</jar.mainClass>
+    <jar.addClasspath>true</jar.addClasspath>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.relaymem</groupId>
       <artifactId>relaymem-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.relaymem</groupId>
+      <artifactId>relaymem-config</artifactId>
     </dependency>
     <dependency>
       <groupId>io.relaymem</groupId>
@@ -62,7 +71,6 @@
     <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
-      <version>33.8.0-jre</version>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>

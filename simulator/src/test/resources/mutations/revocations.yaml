@@ -56,7 +56,7 @@
 
 - name: stale_peer_tells_the_size
   rule: A peer with an empty disk does not know whether the cluster has grown
-  test: disk.LostRevocationsTest#wipedNodeOfAClusterThatHasGrownToFiveNeedsTwoPeers(io.relaymem.consensus.view.DiskStatus)
+  test: disk.LostRevocationsTest#wipedNodeOfAClusterThatHasGrownToFiveNeedsTwoPeers(io.relaymem.api.cluster.DiskStatus)
   edits:
     - in: server.security.RevocationRecovery
       from: "senderStatus != DiskStatus.STALE"
@@ -64,7 +64,7 @@
 
 - name: wiped_node_counts_the_initial_nodes
   rule: A node with an empty disk needs a majority of all nodes that its peers know
-  test: disk.LostRevocationsTest#wipedNodeOfAClusterThatHasGrownToFiveNeedsTwoPeers(io.relaymem.consensus.view.DiskStatus)
+  test: disk.LostRevocationsTest#wipedNodeOfAClusterThatHasGrownToFiveNeedsTwoPeers(io.relaymem.api.cluster.DiskStatus)
   edits:
     - in: server.security.RevocationRecovery
       from: "highestNodeId / 2"

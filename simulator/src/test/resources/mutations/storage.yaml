@@ -1,6 +1,6 @@
 - name: release_leaves_no_legacy_position
   rule: A released WAL still shows how far the legacy log reached
-  test: scenario.LostFileTest#missingFileAfterAnIdleCompactionIsDetectedOrHarmless(io.relaymem.consensus.view.Phase)
+  test: scenario.LostFileTest#missingFileAfterAnIdleCompactionIsDetectedOrHarmless(io.relaymem.api.cluster.Phase)
   edits:
     - in: consensus.snapshot.LogCompactor
       from: "recordLogEnd(Layer.LEGACY);"
@@ -8,7 +8,7 @@
 
 - name: release_leaves_no_raft_position
   rule: A released WAL still shows how far the Raft log reached
-  test: scenario.LostFileTest#olderFilesAfterAnIdleCompactionAreDetectedOrHarmless(io.relaymem.consensus.view.Phase)
+  test: scenario.LostFileTest#olderFilesAfterAnIdleCompactionAreDetectedOrHarmless(io.relaymem.api.cluster.Phase)
   edits:
     - in: consensus.snapshot.LogCompactor
       from: "recordLogEnd(Layer.RAFT);"

@@ -1,5 +1,6 @@
 package io.relaymem.bench;
 
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.bench.relaymem.ClientProtocol;
 import io.relaymem.bench.relaymem.ClusterTarget;
 import io.relaymem.bench.relaymem.ExternalBuild;
@@ -9,10 +10,9 @@ import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.client.core.Addresses;
-import io.relaymem.cluster.LaunchOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
-import io.relaymem.cluster.security.CredentialOptions;
+import io.relaymem.cluster.process.LaunchOptions;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Objects;

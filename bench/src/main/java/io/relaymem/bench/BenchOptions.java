@@ -1,6 +1,9 @@
 package io.relaymem.bench;
 
+import io.relaymem.admin.option.OptionChecks;
 import io.relaymem.api.RequestException;
+import io.relaymem.bench.delay.DelayedNetwork;
+import io.relaymem.bench.delay.RoundTripOption;
 import io.relaymem.bench.load.Traffic;
 import io.relaymem.bench.report.ReportFormatter;
 import io.relaymem.bench.report.RunReport;
@@ -13,10 +16,7 @@ import io.relaymem.bench.spi.TargetFactory;
 import io.relaymem.bench.workload.ClientType;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workloads;
-import io.relaymem.cluster.CpuSet;
-import io.relaymem.cluster.delay.DelayedNetwork;
-import io.relaymem.cluster.delay.RoundTripOption;
-import io.relaymem.cluster.option.OptionChecks;
+import io.relaymem.cluster.process.CpuSet;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.Iterator;

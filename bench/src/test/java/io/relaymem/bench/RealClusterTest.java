@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.WriteResult;
 import io.relaymem.bench.check.CheckResult;
@@ -19,7 +20,6 @@ import io.relaymem.client.Query;
 import io.relaymem.client.Recall;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.client.core.Addresses;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import java.io.IOException;

@@ -1,8 +1,7 @@
 package io.relaymem.cli;
 
-import io.relaymem.bench.BenchCommand;
-import io.relaymem.bench.relaymem.OperationsCommand;
-import io.relaymem.bench.soak.SoakCommand;
+import io.relaymem.admin.option.ArgumentRules;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cli.cluster.ClusterCommand;
 import io.relaymem.cli.cluster.MigrateCommand;
 import io.relaymem.cli.data.ExportCommand;
@@ -22,18 +21,9 @@ import io.relaymem.cli.security.CertificateCommand;
 import io.relaymem.cli.security.TokenCommand;
 import io.relaymem.cli.usage.QuotaCommand;
 import io.relaymem.cli.usage.UsageCommand;
-import io.relaymem.cluster.option.ArgumentRules;
-import io.relaymem.consensus.view.Phase;
-import io.relaymem.server.NodeMain;
-import io.relaymem.simulator.SimulateCommand;
-import io.relaymem.verification.chaos.ChaosCommand;
-import io.relaymem.verification.check.CheckHistoryCommand;
-import io.relaymem.verification.demo.DemoCommand;
-import io.relaymem.verification.powerloss.PowerLossCommand;
-import java.io.File;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -54,48 +44,42 @@ import picocli.CommandLine.Model.OptionSpec;
             "%n`relaymem COMMAND --help` describes a command. To begin, run `relaymem demo`."
         },
         mixinStandardHelpOptions = true,
-        versionProvider = Main.VersionProvider.class,
-        subcommands = {
-            DemoCommand.class,
-            NodeCommand.class,
-            ClusterCommand.class,
-            FleetCommand.class,
-            RememberCommand.class,
-            RecallCommand.class,
-            ForgetCommand.class,
-            NamespacesCommand.class,
-            ExportCommand.class,
-            ImportCommand.class,
-            MigrateCommand.class,
-            LeaderCommand.class,
-            RecoverCommand.class,
-            UsageCommand.class,
-            QuotaCommand.class,
-            CompactCommand.class,
-            BackupCommand.class,
-            TokenCommand.class,
-            CertificateCommand.class,
-            BenchCommand.class,
-            OperationsCommand.class,
-            SoakCommand.class,
-            ChaosCommand.class,
-            PowerLossCommand.class,
-            CheckHistoryCommand.class,
-            SimulateCommand.class,
-            CompletionCommand.class,
-            CommandLine.HelpCommand.class
-        })
+        versionProvider = Main.VersionProvider.class)
 public final class Main {
+    /** The test tools are named as text, because only the jar of the module {@code tools} has them on its class path. */
+    private static final List<String> COMMAND_CLASS_NAMES = List.of(
+            "io.relaymem.verification.demo.DemoCommand",
+            NodeCommand.class.getName(),
+            ClusterCommand.class.getName(),
+            FleetCommand.class.getName(),
+            RememberCommand.class.getName(),
+            RecallCommand.class.getName(),
+            ForgetCommand.class.getName(),
+            NamespacesCommand.class.getName(),
+            ExportCommand.class.getName(),
+            ImportCommand.class.getName(),
+            MigrateCommand.class.getName(),
+            LeaderCommand.class.getName(),
+            RecoverCommand.class.getName(),
+            UsageCommand.class.getName(),
+            QuotaCommand.class.getName(),
+            CompactCommand.class.getName(),
+            BackupCommand.class.getName(),
+            TokenCommand.class.getName(),
+            CertificateCommand.class.getName(),
+            "io.relaymem.bench.BenchCommand",
+            "io.relaymem.bench.relaymem.OperationsCommand",
+            "io.relaymem.bench.soak.SoakCommand",
+            "io.relaymem.verification.chaos.ChaosCommand",
+            "io.relaymem.verification.powerloss.PowerLossCommand",
+            "io.relaymem.verification.check.CheckHistoryCommand",
+            "io.relaymem.simulator.SimulateCommand",
+            CompletionCommand.class.getName(),
+            CommandLine.HelpCommand.class.getName());
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        // Building the model of all commands would delay a node's restart by a second.
-        if (arguments.length == 3
-                && arguments[0].equals("node")
-                && arguments[1].equals("--config")
-                && new File(arguments[2]).isFile()) {
-            System.exit(NodeMain.run(Path.of(arguments[2])));
-        }
         // JSON is UTF-8 in every locale.
         System.exit(createCommandLine()
                 .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
@@ -103,7 +87,12 @@ public final class Main {
     }
 
     static CommandLine createCommandLine() {
-        CommandLine commandLine = ArgumentRules.applyRules(new CommandLine(new Main()))
+        CommandLine commandLine = new CommandLine(new Main());
+        COMMAND_CLASS_NAMES.stream()
+                .map(name -> Class.forName(Main.class.getModule(), name))
+                .filter(Objects::nonNull)
+                .forEach(commandLine::addSubcommand);
+        ArgumentRules.applyRules(commandLine)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Phase.class, new PhaseConverter())
                 .setParameterExceptionHandler(ErrorReporter::reportUsageError)

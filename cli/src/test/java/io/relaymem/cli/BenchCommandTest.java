@@ -3,9 +3,9 @@ package io.relaymem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.admin.support.JsonFiles;
+import io.relaymem.bench.delay.DelayedNetwork;
 import io.relaymem.cli.support.ProgramResult;
-import io.relaymem.cluster.delay.DelayedNetwork;
-import io.relaymem.cluster.support.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package io.relaymem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.support.Polling;
 import io.relaymem.server.warmup.NodeWarmup;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -2,17 +2,17 @@ package io.relaymem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cli.output.TextReports;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.client.Change;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.security.SecurityDirectory;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.view.Phase;
-import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

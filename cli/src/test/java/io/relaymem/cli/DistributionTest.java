@@ -2,11 +2,15 @@ package io.relaymem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import com.google.common.reflect.ClassPath;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +22,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the contents of the archive outside the checkout, through a symbolic link, with no Java on PATH. */
 class DistributionTest {
@@ -51,7 +57,7 @@ class DistributionTest {
     }
 
     @Test
-    void bundledRuntimeServesASecuredCluster() {
+    void bundledRuntimeServesASecuredCluster() throws IOException {
         Path directory = fixture.getDirectory();
         String classArchive = runInstalledCommand("class-archive").strip();
         runInstalledCommand(
@@ -77,6 +83,54 @@ class DistributionTest {
         assertThat(Path.of("/proc/" + cluster.getNode(1).pid() + "/maps"))
                 .content()
                 .contains(classArchive);
+        assertThat(Files.readString(Path.of("/proc/" + cluster.getNode(1).pid() + "/cmdline")))
+                .contains("\0-cp\0" + findJar("server") + "\0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "server, api config consensus engine server storage, picocli org.bouncycastle ai.onnxruntime",
+        "cli, admin api cli client cluster config consensus engine server storage, ai.onnxruntime",
+        "mcp, admin api client config mcp, org.bouncycastle io.prometheus it.unimi.dsi"
+    })
+    void classPathHoldsOnlyTheExpectedModules(String module, String expectedModules, String forbiddenPackages)
+            throws IOException {
+        try (var loader = new URLClassLoader(new URL[] {findJar(module).toUri().toURL()}, null)) {
+            // Like the JVM, this follows the Class-Path of each manifest.
+            List<String> classNames = ClassPath.from(loader).getTopLevelClasses().stream()
+                    .map(ClassPath.ClassInfo::getName)
+                    .toList();
+
+            assertThat(classNames.stream()
+                            .filter(name -> name.startsWith("io.relaymem."))
+                            .map(name -> name.split("\\.", -1)[2])
+                            .distinct())
+                    .containsExactlyInAnyOrder(expectedModules.split(" "));
+            assertThat(forbiddenPackages.split(" "))
+                    .noneMatch(prefix -> classNames.stream().anyMatch(name -> name.startsWith(prefix + ".")));
+        }
+    }
+
+    @Test
+    void helpAndCompletionIncludeTheTestTools() {
+        String help = runInstalledCommand("--help");
+        String completion = runInstalledCommand("completion");
+
+        assertThat(List.of(
+                        "demo",
+                        "bench",
+                        "bench-operations",
+                        "soak",
+                        "chaos",
+                        "power-loss",
+                        "check-history",
+                        "simulate",
+                        "cluster"))
+                .allSatisfy(command -> {
+                    assertThat(help).contains("\n  " + command + " ");
+                    assertThat(completion).containsPattern("local commands=\"(.* )?" + command + " ");
+                });
+        assertThat(runInstalledCommand("help", "chaos")).contains("Usage: relaymem chaos");
     }
 
     @Test
@@ -108,6 +162,12 @@ class DistributionTest {
         }
 
         assertThat(targets).isNotEmpty().allMatch(Files::exists);
+    }
+
+    private static Path findJar(String module) throws IOException {
+        try (var jars = Files.newDirectoryStream(installation.resolve("lib"), "relaymem-" + module + "-*.jar")) {
+            return Iterables.getOnlyElement(jars);
+        }
     }
 
     private static String runInstalledCommand(Object... arguments) {

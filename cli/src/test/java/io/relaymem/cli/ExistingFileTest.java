@@ -4,9 +4,9 @@ import static io.relaymem.cli.Commands.assertOneLineError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cli.support.ShortWarmup;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.security.SecurityDirectory;

@@ -2,13 +2,13 @@ package io.relaymem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.AdminClient;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
-import io.relaymem.cluster.ClusterNode;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.AdminClient;
-import io.relaymem.cluster.support.Polling;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,9 @@ package io.relaymem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.AdminClient;
+import io.relaymem.admin.AdminResponse;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ProgramResult;
@@ -11,13 +14,10 @@ import io.relaymem.client.Change;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.FreePorts;
-import io.relaymem.cluster.admin.AdminClient;
-import io.relaymem.cluster.admin.AdminResponse;
-import io.relaymem.cluster.support.Polling;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.NodeConfigFile;
+import io.relaymem.config.PrivateFiles;
 import io.relaymem.server.Node;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.NodeConfigFile;
-import io.relaymem.server.config.PrivateFiles;
 import io.relaymem.verification.FileSearch;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,6 +2,8 @@ package io.relaymem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cli.support.FakeClock;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.client.Change;
@@ -9,10 +11,8 @@ import io.relaymem.client.Memory;
 import io.relaymem.client.Query;
 import io.relaymem.client.Recall;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

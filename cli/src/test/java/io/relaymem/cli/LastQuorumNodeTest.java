@@ -2,11 +2,11 @@ package io.relaymem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.ShortWarmup;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.support.Polling;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 

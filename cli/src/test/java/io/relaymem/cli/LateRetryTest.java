@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.api.RequestIds;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.FakeClock;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.request.MigrationStep;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;

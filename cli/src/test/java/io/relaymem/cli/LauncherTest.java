@@ -45,7 +45,11 @@ class LauncherTest {
                 #!/bin/sh
                 echo build | tee -a builds.txt
                 echo "$*" | grep -o 'relaymem.revision=[^ ]*' | cut -d= -f2 >revision.txt
-                grep -qv invalid cli/src/main/Source && mkdir -p cli/target && cp cli/src/main/Source cli/target/relaymem.jar
+                grep -qv invalid cli/src/main/Source || exit
+                for module in server cli tools; do
+                  mkdir -p $module/target && cp cli/src/main/Source $module/target/relaymem-$module-1.jar
+                  printf %s "$PWD/cli/target/relaymem-cli-1.jar" >$module/target/runtime-classpath
+                done
                 """);
         launcherLink =
                 Files.createSymbolicLink(temporaryDirectory.resolve("link"), projectDirectory.resolve("relaymem"));

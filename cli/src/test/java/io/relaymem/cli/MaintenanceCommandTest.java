@@ -3,20 +3,21 @@ package io.relaymem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.Concurrency;
 import io.relaymem.cli.support.JavaClientLoad;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cli.support.TmpfsDirectoryFactory;
-import io.relaymem.cluster.ClusterNode;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.request.MigrationStep;
-import io.relaymem.consensus.view.Phase;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfigFile;
+import io.relaymem.server.config.StorageConfigs;
 import io.relaymem.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,7 +119,7 @@ class MaintenanceCommandTest {
         Path oldDirectory = fixture.getDirectory().resolve("old-node" + nodeId);
         FileUtils.copyDirectory(fixture.getDirectory().resolve("node" + nodeId).toFile(), oldDirectory.toFile());
         Path configFile = oldDirectory.resolve("config.json");
-        StorageConfig storage = NodeConfigFile.readConfig(configFile).toStorageConfig();
+        StorageConfig storage = StorageConfigs.readFromFile(configFile);
         FileUtils.moveFileToDirectory(storage.getWitnessFile().toFile(), witnessDirectory.toFile(), true);
         Files.writeString(
                 configFile,

@@ -2,15 +2,15 @@ package io.relaymem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.JavaClientLoad;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.server.zone.Zones;
 import java.nio.file.Path;
 import java.util.List;

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.admin.AdminClient;
+import io.relaymem.admin.support.JsonFiles;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
@@ -14,14 +17,12 @@ import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cli.support.TmpfsDirectoryFactory;
 import io.relaymem.cluster.FreePorts;
-import io.relaymem.cluster.admin.AdminClient;
 import io.relaymem.cluster.fleet.FleetQuotas;
 import io.relaymem.cluster.security.SecurityDirectory;
-import io.relaymem.cluster.support.JsonFiles;
-import io.relaymem.cluster.support.Polling;
+import io.relaymem.config.NodeConfigFile;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.server.Node;
-import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.config.StorageConfigs;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
@@ -201,10 +202,7 @@ class NodeInitializationTest {
         }
         for (int nodeId : List.of(1, 2)) {
             NodeStorage.formatDirectory(
-                    new LocalDisk(),
-                    NodeConfigFile.readConfig(getConfigFile(nodeId)).toStorageConfig(),
-                    HardState.INITIAL,
-                    _ -> {});
+                    new LocalDisk(), StorageConfigs.readFromFile(getConfigFile(nodeId)), HardState.INITIAL, _ -> {});
         }
 
         initializeNode(3).requireOutput();

@@ -2,14 +2,14 @@ package io.relaymem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ShortWarmup;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.fault.NodeDisk;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.view.Phase;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.RegisterExtension;

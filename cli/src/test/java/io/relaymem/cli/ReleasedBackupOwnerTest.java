@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.cli.support.ProgramResult;
-import io.relaymem.cluster.RestoreTarget;
-import io.relaymem.server.config.SlotRange;
+import io.relaymem.cluster.backup.RestoreTarget;
+import io.relaymem.config.SlotRange;
 import io.relaymem.storage.snapshot.BackupFile;
 import java.nio.file.Path;
 import java.util.List;

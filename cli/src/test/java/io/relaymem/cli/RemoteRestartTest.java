@@ -2,13 +2,13 @@ package io.relaymem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.JavaClientLoad;
 import io.relaymem.cli.support.ProgramResult;
-import io.relaymem.cluster.ClusterNode;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.consensus.view.Phase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,15 +5,15 @@ import static io.relaymem.cli.Commands.runCommand;
 import static io.relaymem.cli.support.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.config.NodeConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,6 +2,7 @@ package io.relaymem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.support.Polling;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.Concurrency;
@@ -13,8 +14,7 @@ import io.relaymem.client.ClientOptions;
 import io.relaymem.client.Memory;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.FreePorts;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.server.config.FleetMap;
+import io.relaymem.config.FleetMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,11 +4,11 @@ import static io.relaymem.cli.Commands.assertOneLineError;
 import static io.relaymem.cli.Commands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.NodeStatus;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.NodeStatus;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;

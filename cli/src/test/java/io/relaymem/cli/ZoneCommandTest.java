@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
+import io.relaymem.admin.AdminResponse;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cli.support.JavaClientLoad;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
-import io.relaymem.cluster.admin.AdminResponse;
-import io.relaymem.cluster.support.Polling;
 import io.relaymem.cluster.zone.IdleNodes;
 import java.io.IOException;
 import java.net.Socket;

@@ -1,18 +1,27 @@
 package io.relaymem.cluster;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.ClusterDirectory;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.local.FleetDirectory;
+import io.relaymem.admin.local.FleetShare;
+import io.relaymem.admin.support.JsonFiles;
 import io.relaymem.cluster.security.SecurityDirectory;
-import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.DialOverride;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetMembership;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.NodeConfigFile;
+import io.relaymem.config.NodeSettings;
+import io.relaymem.config.PathChecks;
+import io.relaymem.config.PrivateFiles;
+import io.relaymem.config.SecurityConfig;
 import io.relaymem.consensus.port.HardState;
-import io.relaymem.server.config.ConfigException;
-import io.relaymem.server.config.DialOverride;
-import io.relaymem.server.config.FleetMembership;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.NodeConfigFile;
-import io.relaymem.server.config.NodeSettings;
-import io.relaymem.server.config.PathChecks;
-import io.relaymem.server.config.PrivateFiles;
-import io.relaymem.server.config.SecurityConfig;
+import io.relaymem.server.config.StorageConfigs;
 import io.relaymem.server.security.RevocationFile;
 import io.relaymem.server.security.Revocations;
 import io.relaymem.storage.NodeStorage;
@@ -33,14 +42,14 @@ import org.jspecify.annotations.Nullable;
  * Creates the files of a new cluster. No other code formats a disk: a formatted disk counts in quorums, so formatting
  * the empty disk of an existing node could lose acknowledged writes.
  */
-final class ClusterFormatter {
+public final class ClusterFormatter {
 
     private final ClusterDirectory directory;
     private final ClusterOptions options;
     private final List<ClusterNode> nodes;
     private final UUID clusterId = UUID.randomUUID();
 
-    ClusterFormatter(ClusterDirectory directory, ClusterOptions options) {
+    public ClusterFormatter(ClusterDirectory directory, ClusterOptions options) {
         this.directory = directory;
         this.options = options;
         this.nodes = options.listNodeIds().stream()
@@ -49,7 +58,7 @@ final class ClusterFormatter {
     }
 
     /** Validates everything before any file is created, so that a refused command can be repeated with other options. */
-    void checkPreconditions() {
+    public void checkPreconditions() {
         createSettings();
         directory.requireNoFleet();
         deleteInterruptedCreation();
@@ -57,7 +66,7 @@ final class ClusterFormatter {
         nodes.forEach(FreePorts::requireFreePorts);
     }
 
-    void formatCluster() {
+    public void formatCluster() {
         formatEmptyCluster(HardState.FORMATTED);
     }
 
@@ -71,7 +80,7 @@ final class ClusterFormatter {
     }
 
     /** {@code backupMaxMemoryBytes} is null unless {@code diskFormatter} restores a backup. */
-    void formatCluster(Consumer<StorageConfig> diskFormatter, @Nullable Long backupMaxMemoryBytes) {
+    public void formatCluster(Consumer<StorageConfig> diskFormatter, @Nullable Long backupMaxMemoryBytes) {
         checkPreconditions();
         NodeSettings settings = createSettings();
         try {
@@ -97,7 +106,7 @@ final class ClusterFormatter {
         if (options.tokens()
                 && options.fleet() != null
                 && FleetDirectory.ofCluster(directory).hasFleet()) {
-            Revocations revocations = FleetDirectory.ofCluster(directory).readRevocations();
+            Revocations revocations = readRevocations(FleetDirectory.ofCluster(directory));
             nodes.forEach(node -> new RevocationFile(node.dataDir()).addRevocations(revocations));
         }
     }
@@ -163,12 +172,13 @@ final class ClusterFormatter {
                 provisionSecurity(node, nodeDirectory));
         NodeConfigFile.writeConfig(directory.getConfigFile(node.id()), config);
 
-        diskFormatter.accept(directory.readStorageConfig(node.id()));
+        diskFormatter.accept(StorageConfigs.readFromFile(directory.getConfigFile(node.id())));
         new LocalDisk().syncDirectory(nodeDirectory);
     }
 
     private SecurityConfig provisionSecurity(ClusterNode node, Path nodeDirectory) {
-        SecurityDirectory files = directory.getSecurityDirectory(options);
+        SecurityDirectory files =
+                new SecurityDirectory(directory.getCredentialFiles(options).root());
         if (options.tokens()) {
             files.createTokens();
         }
@@ -201,5 +211,21 @@ final class ClusterFormatter {
                 .map(target ->
                         new DialOverride(target.id(), target.host(), options.getProxyPort(sourceId, target.id())))
                 .toList();
+    }
+
+    /** Returns the revocations that the fleet's nodes have stored. */
+    private static Revocations readRevocations(FleetDirectory fleet) {
+        Revocations revocations = Revocations.NONE;
+        for (FleetCluster cluster : fleet.readMap().clusters()) {
+            for (FleetNode node : cluster.nodes()) {
+                try {
+                    Path dataDirectory = fleet.getCluster(cluster.name()).getDataDirectory(node.id());
+                    revocations = revocations.merge(new RevocationFile(dataDirectory).readRevocations());
+                } catch (ConfigException _) {
+                    // Every node stores every revocation, and this one reports its damaged file in its status.
+                }
+            }
+        }
+        return revocations;
     }
 }

@@ -1,5 +1,8 @@
 package io.relaymem.cluster;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.local.ClusterOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -50,7 +53,7 @@ public final class FreePorts {
     }
 
     /** Fails with the address and the reason if {@code node} could not listen. */
-    static void requireFreePorts(ClusterNode node) {
+    public static void requireFreePorts(ClusterNode node) {
         for (int port : List.of(node.respPort(), node.httpPort(), node.peerPort())) {
             try {
                 bindPort(InetAddress.ofLiteral(node.host()), port).close();

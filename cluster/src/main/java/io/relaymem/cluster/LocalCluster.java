@@ -1,24 +1,33 @@
 package io.relaymem.cluster;
 
+import io.relaymem.admin.AdminClient;
+import io.relaymem.admin.AdminException;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.DigestReport;
+import io.relaymem.admin.MigrationTarget;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.local.ClusterDirectory;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.local.FleetDirectory;
+import io.relaymem.admin.local.NodeProcess;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.api.Credentials;
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cluster.ClusterStatus.ProcessState;
-import io.relaymem.cluster.admin.AdminClient;
-import io.relaymem.cluster.admin.AdminException;
-import io.relaymem.cluster.admin.DigestReport;
-import io.relaymem.cluster.admin.MigrationTarget;
-import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fault.NodeDisk;
 import io.relaymem.cluster.fault.PeerNetwork;
 import io.relaymem.cluster.fleet.ClusterAdmin;
+import io.relaymem.cluster.process.LaunchOptions;
+import io.relaymem.cluster.process.NodeSupervisor;
 import io.relaymem.cluster.security.SecurityDirectory;
-import io.relaymem.cluster.support.Polling;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.SettingsChange;
 import io.relaymem.consensus.port.HardState;
-import io.relaymem.consensus.request.MigrationStep;
-import io.relaymem.consensus.view.Phase;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.SettingsChange;
+import io.relaymem.server.config.StorageConfigs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,7 +59,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     private LocalCluster(ClusterDirectory directory, boolean ownsProxy, Credentials overrides, LaunchOptions launch) {
         this.directory = directory;
         this.options = directory.readOptions();
-        this.credentials = directory.readCredentials(options, overrides);
+        this.credentials = directory.readCredentials(overrides);
         this.supervisor = new NodeSupervisor(directory, options, credentials, launch);
         this.network = ownsProxy && options.proxyPeers() ? new PeerNetwork(options, directory.readNodes()) : null;
     }
@@ -123,7 +132,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     }
 
     public SecurityDirectory getSecurityDirectory() {
-        return directory.getSecurityDirectory(options);
+        return new SecurityDirectory(directory.getCredentialFiles(options).root());
     }
 
     public List<Integer> getNodeIds() {
@@ -157,7 +166,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
 
     /** Returns whether the node has a process, paused or not. */
     public boolean isRunning(int nodeId) {
-        return supervisor.findProcess(getNode(nodeId)).isPresent();
+        return directory.findProcess(getNode(nodeId)).isPresent();
     }
 
     public ProcessState getProcessState(int nodeId) {
@@ -196,7 +205,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     public NodeDisk getDisk(int nodeId) {
         return new NodeDisk(
                 directory.getDataDirectory(nodeId),
-                directory.readStorageConfig(nodeId).getWitnessFile(),
+                StorageConfigs.readFromFile(directory.getConfigFile(nodeId)).getWitnessFile(),
                 () -> supervisor.getState(getNode(nodeId)));
     }
 
@@ -223,27 +232,9 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
                 !getNodeIds().equals(options.listNodeIds()));
     }
 
-    /** Throws if another cluster answers at the address of a stopped node, where a client would take it for this one. */
+    /** See {@link ClusterDirectory#requireOwnAddresses}. */
     public void requireOwnAddresses() {
-        for (ClusterNode node : getNodes()) {
-            try {
-                if (supervisor.findProcess(node).isEmpty()) {
-                    var _ = createAdmin(node).getStatus();
-                }
-            } catch (ClusterException e) {
-                if (e instanceof AdminException error && error.getCode().equals(AdminException.WRONG_NODE)) {
-                    throw e;
-                }
-            }
-        }
-    }
-
-    /** Returns whether the nodes' configurations have {@code clusterId}, or true if none is readable, as for another user. */
-    public boolean hasClusterId(String clusterId) {
-        return directory
-                .findConfig(getNodeIds())
-                .map(config -> config.clusterId().toString().equals(clusterId))
-                .orElse(true);
+        directory.requireOwnAddresses(credentials);
     }
 
     /** Queries the nodes that are neither stopped nor paused. */
@@ -327,7 +318,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
             return;
         }
         supervisor.killNodes(getNodes());
-        directory.deleteCluster(getNodeIds());
+        ClusterRemover.deleteCluster(directory, getNodeIds());
     }
 
     /** Closes the peer proxy, if there is one. The nodes keep running. */
@@ -427,7 +418,7 @@ public final class LocalCluster implements MigrationTarget, AutoCloseable {
     }
 
     private NodeProcess requireProcess(int nodeId) {
-        return supervisor
+        return directory
                 .findProcess(getNode(nodeId))
                 .orElseThrow(() -> new ClusterException("node " + nodeId + " is not running"));
     }

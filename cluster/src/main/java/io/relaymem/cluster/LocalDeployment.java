@@ -1,12 +1,17 @@
 package io.relaymem.cluster;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.ClusterDirectory;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.local.FleetDirectory;
+import io.relaymem.admin.local.FleetShare;
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.move.FleetDeployment;
 import io.relaymem.cluster.move.SlotMover;
 import io.relaymem.cluster.zone.LocalZones;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetMap;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetMap;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;

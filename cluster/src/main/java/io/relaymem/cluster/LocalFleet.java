@@ -1,13 +1,18 @@
 package io.relaymem.cluster;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.ClusterDirectory;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.local.FleetDirectory;
+import io.relaymem.admin.local.FleetShare;
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.support.ParallelTasks;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetMap;
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.PathChecks;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetMap;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.PathChecks;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,19 +38,9 @@ public final class LocalFleet {
 
     private LocalFleet(FleetDirectory directory, Credentials overrides) {
         this.directory = directory;
-        FleetMap map = directory.readMap();
-        if (findDataDirectory(map).isEmpty()) {
-            throw new ClusterException(directory.root() + " describes a fleet on separate machines; use --fleet "
-                    + directory.getFleetFile());
-        }
-        clusters = map.clusters().stream()
-                .map(cluster -> directory.getCluster(cluster.name()))
-                .filter(ClusterDirectory::hasAccessibleCluster)
+        clusters = directory.listClusters().stream()
                 .map(cluster -> LocalCluster.open(cluster.root(), overrides))
                 .toList();
-        if (clusters.isEmpty()) {
-            requireAllDirectories();
-        }
     }
 
     public static boolean isFleetDirectory(Path path) {
@@ -64,7 +59,7 @@ public final class LocalFleet {
 
     /** Returns the local fleet that {@code fleetFile}, which may be a copy, describes, if there is one. */
     public static Optional<LocalFleet> findFleet(Path fleetFile, Credentials overrides) {
-        return findDirectory(fleetFile).map(directory -> open(directory.root(), overrides));
+        return FleetDirectory.findDirectory(fleetFile).map(directory -> open(directory.root(), overrides));
     }
 
     /**
@@ -139,25 +134,14 @@ public final class LocalFleet {
         return Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_STARTING_CLUSTER);
     }
 
-    /** Throws, with their names, if the directories of any clusters are absent. */
-    public void requireAllDirectories() {
-        List<String> names = readMap().clusters().stream()
-                .map(FleetCluster::name)
-                .filter(name -> !directory.getCluster(name).hasCluster())
-                .toList();
-        if (!names.isEmpty()) {
-            throw new ClusterException(("%s lacks the directory or options.json of %s; put it back or, if it is lost,"
-                            + " run `relaymem cluster up --dir %s --restore BACKUP`")
-                    .formatted(
-                            directory.root(),
-                            String.join(", ", names),
-                            directory.getCluster(names.getFirst()).root()));
-        }
-    }
-
     /** Returns the clusters whose directories exist, in the order of {@link #readMap}. */
     public List<LocalCluster> getClusters() {
         return clusters;
+    }
+
+    /** Throws, with their names, if the directories of any clusters are absent. */
+    public void requireAllDirectories() {
+        directory.requireAllDirectories();
     }
 
     public LocalCluster getCluster(String name) {
@@ -175,7 +159,7 @@ public final class LocalFleet {
     /** Returns the clusters of {@code fleetFile}, with the cluster ids of its local fleet if this user can read those. */
     public static List<ClusterAdmin> listAdmins(Path fleetFile, Credentials credentials) {
         FleetMap map = FleetMap.readFile(fleetFile);
-        return findDirectory(fleetFile)
+        return FleetDirectory.findDirectory(fleetFile)
                 .map(directory -> createAdmins(directory, map, credentials))
                 .orElseGet(() -> ClusterAdmin.listAdmins(map, credentials));
     }
@@ -203,36 +187,10 @@ public final class LocalFleet {
         return map.clusters().stream()
                 .map(cluster -> new ClusterAdmin(
                         cluster,
-                        findClusterId(directory, cluster).orElse(UNREADABLE_CLUSTER_ID),
+                        directory.findClusterId(cluster).orElse(UNREADABLE_CLUSTER_ID),
                         credentials,
                         map.hasMovableSlots()))
                 .toList();
-    }
-
-    private static Optional<String> findClusterId(FleetDirectory directory, FleetCluster cluster) {
-        return directory
-                .getCluster(cluster.name())
-                .findConfig(cluster.nodes().stream().map(FleetNode::id).toList())
-                .map(config -> config.clusterId().toString());
-    }
-
-    /** Prefers the directory of the original file, because the data directories in it are outdated after a move. */
-    private static Optional<FleetDirectory> findDirectory(Path fleetFile) {
-        FleetMap map = FleetMap.readFile(fleetFile);
-        Path file = fleetFile.toAbsolutePath().normalize();
-        return findDataDirectory(map).stream()
-                .flatMap(dataDirectory -> Stream.concat(
-                        Stream.of(new FleetDirectory(file.resolveSibling("")))
-                                .filter(directory -> directory.getFleetFile().equals(file)),
-                        Stream.of(new FleetDirectory(dataDirectory.resolve("../../..")))))
-                .filter(directory -> map.clusters().stream()
-                        .anyMatch(cluster -> findClusterId(directory, cluster).isPresent()))
-                .findFirst();
-    }
-
-    /** Only the map of a local fleet names data directories. */
-    private static Optional<Path> findDataDirectory(FleetMap map) {
-        return Optional.ofNullable(map.clusters().getFirst().getNode(1).dataDir());
     }
 
     private static void startCluster(LocalCluster cluster, ClusterOptions requestedOptions) {

@@ -1,12 +1,17 @@
 package io.relaymem.cluster;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.local.ClusterDirectory;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.local.FleetDirectory;
+import io.relaymem.admin.support.JsonFiles;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.membership.ClusterMachines;
 import io.relaymem.cluster.move.SlotMover;
-import io.relaymem.cluster.support.JsonFiles;
-import io.relaymem.server.config.NodeAddress;
+import io.relaymem.config.NodeAddress;
 import io.relaymem.server.zone.ZoneChange;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -117,7 +122,7 @@ public final class LocalMembers implements ClusterMachines {
 
     private void deleteNodeFiles(int nodeId) {
         if (directory.findConfig(List.of(nodeId)).isPresent()) {
-            directory.deleteWitness(nodeId);
+            ClusterRemover.deleteWitness(directory, nodeId);
         }
         ClusterDirectory.deletePath(directory.getNodeDirectory(nodeId));
     }

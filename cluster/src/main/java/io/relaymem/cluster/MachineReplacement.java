@@ -2,12 +2,15 @@ package io.relaymem.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.relaymem.cluster.admin.AdminClient;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.support.JsonFiles;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.admin.AdminClient;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.local.ClusterDirectory;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.support.JsonFiles;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.NodeConfigFile;
 import java.nio.file.Path;
 import java.util.List;
 

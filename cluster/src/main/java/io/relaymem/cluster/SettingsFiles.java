@@ -1,9 +1,10 @@
 package io.relaymem.cluster;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.relaymem.cluster.support.JsonFiles;
-import io.relaymem.server.config.NodeConfigFile;
-import io.relaymem.server.config.NodeSettings;
+import io.relaymem.admin.local.ClusterDirectory;
+import io.relaymem.admin.support.JsonFiles;
+import io.relaymem.config.NodeConfigFile;
+import io.relaymem.config.NodeSettings;
 import java.nio.file.Path;
 
 /** Keeps the files of a local cluster, from which its nodes size their logs and heaps, in line with the settings in force. */

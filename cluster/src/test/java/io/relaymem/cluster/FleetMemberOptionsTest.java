@@ -2,6 +2,9 @@ package io.relaymem.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.local.ClusterDirectory;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.local.FleetDirectory;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,7 +24,7 @@ class FleetMemberOptionsTest {
                                 .hosts(List.of("127.0.0.2"))
                                 .basePort(FreePorts.findBasePort())));
         ClusterDirectory member = fleet.getCluster("c1");
-        member.deleteCluster(List.of(1, 2, 3));
+        ClusterRemover.deleteCluster(member, List.of(1, 2, 3));
 
         ClusterOptions options =
                 LocalFleet.createDefaultOptions(member.root()).nodeCount(5).build();

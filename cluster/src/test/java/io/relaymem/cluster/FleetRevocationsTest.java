@@ -2,6 +2,9 @@ package io.relaymem.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.local.ClusterDirectory;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.local.FleetDirectory;
 import io.relaymem.server.security.RevocationFile;
 import io.relaymem.server.security.Revocations;
 import io.relaymem.server.security.TokenEntry;
@@ -29,7 +32,7 @@ class FleetRevocationsTest {
         try {
             Files.writeString(new RevocationFile(surviving.getDataDirectory(1)).getPath(), "damaged");
             new RevocationFile(surviving.getDataDirectory(3)).writeRevocations(REVOCATIONS);
-            lost.deleteCluster(nodeIds);
+            ClusterRemover.deleteCluster(lost, nodeIds);
 
             new ClusterFormatter(
                             lost, LocalFleet.createDefaultOptions(lost.root()).build())
@@ -39,7 +42,7 @@ class FleetRevocationsTest {
                     .map(nodeId -> new RevocationFile(lost.getDataDirectory(nodeId)).readRevocations())
                     .containsOnly(REVOCATIONS);
         } finally {
-            List.of(surviving, lost).forEach(cluster -> cluster.deleteCluster(nodeIds));
+            List.of(surviving, lost).forEach(cluster -> ClusterRemover.deleteCluster(cluster, nodeIds));
         }
     }
 }

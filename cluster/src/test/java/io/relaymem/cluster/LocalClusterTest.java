@@ -3,6 +3,10 @@ package io.relaymem.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.ClusterDirectory;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.server.config.StorageConfigs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,8 +32,8 @@ class LocalClusterTest {
                 .isInstanceOf(ClusterException.class)
                 .hasMessageContainingAll("node 1 exited", "NoSuchOption");
 
-        Path witnessDirectory =
-                new ClusterDirectory(directory).readStorageConfig(1).witnessDirectory();
+        Path witnessDirectory = StorageConfigs.readFromFile(new ClusterDirectory(directory).getConfigFile(1))
+                .witnessDirectory();
         assertThat(witnessDirectory).isNotEmptyDirectory();
         LocalCluster.open(directory).destroy();
         assertThat(witnessDirectory).doesNotExist();

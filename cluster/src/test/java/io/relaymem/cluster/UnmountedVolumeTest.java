@@ -2,11 +2,13 @@ package io.relaymem.cluster;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.relaymem.admin.local.ClusterDirectory;
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.cluster.security.TokenFileEditor;
 import io.relaymem.cluster.security.TokenRevoker;
 import io.relaymem.cluster.security.TokenScope;
+import io.relaymem.config.NodeConfigFile;
 import io.relaymem.server.Node;
-import io.relaymem.server.config.NodeConfigFile;
 import io.relaymem.server.security.TokenEntry;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,5 +1,7 @@
 package io.relaymem.consensus;
 
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.apply.Applier;
 import io.relaymem.consensus.apply.BackgroundFreeing;
 import io.relaymem.consensus.apply.SlotReads;
@@ -41,7 +43,6 @@ import io.relaymem.consensus.replication.SettingsRequests;
 import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MembershipRequest;
 import io.relaymem.consensus.request.MigrationOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.ReplacementRequest;
@@ -58,7 +59,6 @@ import io.relaymem.consensus.time.TimeConfirmation;
 import io.relaymem.consensus.upgrade.ClusterUpgrade;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.Membership;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.consensus.view.ReportView;
 import io.relaymem.consensus.write.WallOffsetProposer;

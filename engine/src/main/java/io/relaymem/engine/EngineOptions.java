@@ -1,8 +1,8 @@
 package io.relaymem.engine;
 
 import io.relaymem.api.Limits;
+import io.relaymem.api.vector.VectorType;
 import io.relaymem.engine.format.Settings;
-import io.relaymem.engine.vector.VectorType;
 import java.security.SecureRandom;
 import java.time.Duration;
 

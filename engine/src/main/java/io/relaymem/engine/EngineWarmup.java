@@ -6,7 +6,7 @@ import io.relaymem.api.Limits;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
-import io.relaymem.engine.vector.VectorType;
+import io.relaymem.api.vector.VectorType;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;

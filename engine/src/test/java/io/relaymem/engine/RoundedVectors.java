@@ -2,15 +2,15 @@ package io.relaymem.engine;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
-import io.relaymem.engine.vector.CompactVector;
-import io.relaymem.engine.vector.VectorType;
+import io.relaymem.api.vector.VectorEncoding;
+import io.relaymem.api.vector.VectorType;
 
 /** Gives the {@link ReferenceEngine} the values that a {@link VectorType} stores. {@link VectorTypeTest} checks those values. */
 final class RoundedVectors {
     private RoundedVectors() {}
 
     static float[] roundVector(VectorType type, float[] vector) {
-        return vector == null ? null : CompactVector.roundVector(type, vector);
+        return vector == null ? null : VectorEncoding.roundVector(type, vector);
     }
 
     static WriteRequest roundWrite(VectorType type, WriteRequest write) {

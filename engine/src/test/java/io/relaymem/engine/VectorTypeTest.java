@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.vector.VectorType;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Settings;
-import io.relaymem.engine.vector.VectorType;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

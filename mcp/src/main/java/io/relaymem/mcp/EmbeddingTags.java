@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.relaymem.api.Limits;
+import io.relaymem.api.vector.VectorEncoding;
+import io.relaymem.api.vector.VectorType;
 import io.relaymem.client.Memory;
-import io.relaymem.engine.vector.CompactVector;
-import io.relaymem.engine.vector.VectorType;
 import io.relaymem.mcp.embedding.Embedder;
 import io.relaymem.mcp.embedding.Vectors;
 import java.util.ArrayList;
@@ -95,7 +95,7 @@ final class EmbeddingTags {
         List<String> result = new ArrayList<>(removeReservedTags(tags));
         result.add(modelTag);
         if (result.size() < Limits.MAX_TAG_COUNT) {
-            result.add(formatVectorPart(CompactVector.roundVector(vectorType, vector)) + hashText(text));
+            result.add(formatVectorPart(VectorEncoding.roundVector(vectorType, vector)) + hashText(text));
         }
         return result;
     }

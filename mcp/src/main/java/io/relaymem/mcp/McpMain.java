@@ -1,12 +1,12 @@
 package io.relaymem.mcp;
 
 import com.google.common.base.Suppliers;
+import io.relaymem.admin.option.ArgumentRules;
+import io.relaymem.admin.option.ConnectionOptions;
 import io.relaymem.api.RequestException;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.option.ArgumentRules;
-import io.relaymem.cluster.option.ConnectionOptions;
 import io.relaymem.mcp.embedding.Embedder;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package io.relaymem.mcp;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.mcp.embedding.Embedder;

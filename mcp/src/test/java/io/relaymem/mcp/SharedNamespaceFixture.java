@@ -3,11 +3,11 @@ package io.relaymem.mcp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.client.Change;
 import io.relaymem.client.Memory;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import java.nio.file.Path;

@@ -3,13 +3,13 @@ package io.relaymem.mcp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.api.Limits;
 import io.relaymem.client.Change;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.support.Polling;
+import io.relaymem.config.SettingsChange;
 import io.relaymem.mcp.embedding.Embedder;
-import io.relaymem.server.config.SettingsChange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,16 +1,17 @@
 package io.relaymem.server;
 
+import io.relaymem.api.cluster.SnapshotLimits;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.NodeSettings;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.ReplicaConfig;
-import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.Transport;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.server.clock.SystemClock;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.NodeSettings;
+import io.relaymem.server.config.NodeGenerations;
+import io.relaymem.server.config.StorageConfigs;
 import io.relaymem.server.core.ApplyThreads;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.core.NodeCoreConfig;
@@ -73,7 +74,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
         StorageExecutors executors = new StorageExecutors(replicaLoop, walThread, housekeepingThread, snapshotThread);
         // The incarnation comes from this generator, so its seed must not depend on the clock.
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-        SystemClock clock = new SystemClock(config.toStorageConfig());
+        SystemClock clock = new SystemClock(StorageConfigs.fromNodeConfig(config));
         NodeCore core = NodeCore.open(
                 createCoreConfig(config),
                 new NodePorts(
@@ -150,8 +151,8 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                         config.countInitialNodes(),
                         Timeouts.createDefault(settings.leaseMs()),
                         limits),
-                NodeAddress.collectGenerations(config.nodes()),
-                config.toStorageConfig(),
+                NodeGenerations.collectGenerations(config.nodes()),
+                StorageConfigs.fromNodeConfig(config),
                 EngineOptions.of(settings.dimension(), settings.maxMemoryBytes())
                         .withVectorType(NodeSettings.parseVectorType(settings.vectorType()))
                         .withStaggeredRewrites(config.nodeId(), config.nodes().size()));

@@ -2,8 +2,8 @@ package io.relaymem.server;
 
 import com.google.common.base.Throwables;
 import io.netty.channel.epoll.Epoll;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.engine.vector.Species;
-import io.relaymem.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

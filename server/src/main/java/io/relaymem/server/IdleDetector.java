@@ -1,6 +1,6 @@
 package io.relaymem.server;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.consensus.view.ClusterView;
 import java.util.concurrent.TimeUnit;
 
@@ -22,7 +22,7 @@ final class IdleDetector {
     /** A shorter wait may be for something other than the periodic timers. */
     static final long MIN_POSTPONED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
-    private final long[] contactNanosByNodeId = new long[ReplicaConfig.MAX_NODE_COUNT + 1];
+    private final long[] contactNanosByNodeId = new long[ClusterLimits.MAX_NODE_COUNT + 1];
     private int senderMask;
     private boolean hasNewRequest = true;
     private long viewVersion;

@@ -2,11 +2,12 @@ package io.relaymem.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.util.ResourceLeakDetector;
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.NodeConfigFile;
 import io.relaymem.consensus.recovery.DivergedException;
 import io.relaymem.consensus.recovery.SupersededException;
-import io.relaymem.server.config.ConfigException;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.config.StorageConfigs;
 import io.relaymem.server.loop.HostNameResolver;
 import io.relaymem.server.warmup.NodeWarmup;
 import io.relaymem.storage.NodeStorage;
@@ -56,7 +57,7 @@ public final class NodeMain {
             NodeConfig config = NodeConfigFile.readConfig(configFile);
             WitnessDirectory.requireVolatile(config.witnessDir());
             // Before any port opens, so that a supervisor never takes this start for a success.
-            NodeStorage.requireNotDiverged(new LocalDisk(), config.toStorageConfig());
+            NodeStorage.requireNotDiverged(new LocalDisk(), StorageConfigs.fromNodeConfig(config));
             HostChecks.selectNativeDirectory(config);
             HostChecks.logLimitations();
             CompletableFuture<?> warmup = CompletableFuture.runAsync(

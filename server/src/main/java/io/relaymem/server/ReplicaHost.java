@@ -1,6 +1,13 @@
 package io.relaymem.server;
 
 import io.netty.channel.Channel;
+import io.relaymem.api.cluster.ClusterLimits;
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Phase;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.SettingsChange;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.message.Envelope;
@@ -9,7 +16,6 @@ import io.relaymem.consensus.port.Transport;
 import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MembershipRequest;
 import io.relaymem.consensus.request.MigrationOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.ReplacementRequest;
@@ -17,21 +23,17 @@ import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.consensus.view.ClockStatus;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.NodeVersions;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.engine.MemoryEngine;
-import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.clock.MonotonicClock;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.NodeGenerations;
 import io.relaymem.server.config.RestoreSourceFile;
-import io.relaymem.server.config.SettingsChange;
+import io.relaymem.server.config.SettingsEntries;
 import io.relaymem.server.core.ApplyThreads;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.health.MonitoredReplica;
@@ -378,16 +380,18 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
 
     @Override
     public void changeSettings(SettingsChange change, Consumer<MaintenanceOutcome> callback) {
-        getReplica().changeSettings(change.encodeEntry(getEngine().getSettings()), outcome -> {
-            boolean isSuperseded = outcome instanceof MaintenanceOutcome.Done
-                    && !change.matchesSettings(getEngine().getSettings());
-            callback.accept(
-                    isSuperseded
-                            ? new MaintenanceOutcome.Unavailable(
-                                    Refusal.REPLICA_BEHIND,
-                                    "another change of the settings committed first; this one is safe to repeat")
-                            : outcome);
-        });
+        getReplica()
+                .changeSettings(SettingsEntries.encodeEntry(change, getEngine().getSettings()), outcome -> {
+                    boolean isSuperseded = outcome instanceof MaintenanceOutcome.Done
+                            && !change.matchesValues(
+                                    SettingsEntries.getValues(getEngine().getSettings()));
+                    callback.accept(
+                            isSuperseded
+                                    ? new MaintenanceOutcome.Unavailable(
+                                            Refusal.REPLICA_BEHIND,
+                                            "another change of the settings committed first; this one is safe to repeat")
+                                    : outcome);
+                });
     }
 
     @Override
@@ -459,7 +463,7 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
 
     private void updateAddresses(Generations generations) {
         List<NodeAddress> previousNodes = config.nodes();
-        NodeConfig updated = config.applyGenerations(generations);
+        NodeConfig updated = NodeGenerations.applyGenerations(config, generations);
         config = updated;
         appliedGenerations = generations;
         for (NodeAddress node : updated.nodes()) {
@@ -515,7 +519,7 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
                             0,
                             0,
                             0,
-                            Settings.DEFAULT_MAX_FINGERPRINT_COUNT),
+                            ClusterLimits.DEFAULT_MAX_FINGERPRINT_COUNT),
                     EngineOptions.of(
                                     config.settings().dimension(),
                                     config.settings().maxMemoryBytes())

@@ -2,9 +2,9 @@ package io.relaymem.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.NodeConfigFile;
 import io.relaymem.server.testing.Conditions;
 import io.relaymem.server.testing.InProcessCluster;
 import io.relaymem.server.testing.NodeProcesses;

@@ -2,7 +2,8 @@ package io.relaymem.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.server.config.StorageConfigs;
 import io.relaymem.server.testing.InProcessCluster;
 import io.relaymem.server.testing.SocketClient;
 import io.relaymem.server.testing.TestConfigs;
@@ -25,7 +26,7 @@ class CatchUpWaitTest {
     void listensOnlyAfterCatchingUp(@TempDir Path directory) throws Exception {
         List<NodeConfig> configs = TestConfigs.createConfigs(directory, 3, 1_000);
         NodeConfig lateConfig = configs.getLast();
-        NodeStorage.format(new LocalDisk(), lateConfig.toStorageConfig());
+        NodeStorage.format(new LocalDisk(), StorageConfigs.fromNodeConfig(lateConfig));
         try (InProcessCluster cluster = new InProcessCluster(configs.subList(0, 2));
                 Node lateNode = new Node(lateConfig, _ -> {})) {
             cluster.loadData();

@@ -1,7 +1,7 @@
 package io.relaymem.server;
 
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.PrivateFiles;
 import io.relaymem.server.testing.Conditions;
 import io.relaymem.server.testing.NodeProcesses;
 import io.relaymem.server.testing.TestConfigs;

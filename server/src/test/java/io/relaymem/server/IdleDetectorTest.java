@@ -2,9 +2,9 @@ package io.relaymem.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.server.loop.WakeupGrid;
 import java.time.Instant;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package io.relaymem.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.server.testing.Conditions;
 import io.relaymem.server.testing.NodeProcesses;
 import io.relaymem.server.testing.SocketClient;

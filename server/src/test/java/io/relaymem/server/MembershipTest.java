@@ -3,9 +3,10 @@ package io.relaymem.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.consensus.recovery.SupersededException;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.StorageConfigs;
 import io.relaymem.server.testing.Conditions;
 import io.relaymem.server.testing.SocketClient;
 import io.relaymem.server.testing.TestConfigs;
@@ -39,7 +40,7 @@ class MembershipTest {
     @Test
     void addedNodeLeadsAndARemovedIdIsUsedAgain() throws Exception {
         for (NodeConfig config : TestConfigs.createConfigs(directory, 3, 1_000)) {
-            NodeStorage.format(new LocalDisk(), config.toStorageConfig());
+            NodeStorage.format(new LocalDisk(), StorageConfigs.fromNodeConfig(config));
             startNode(config);
         }
         postUntilDone(1, "/v1/remember", "{'namespace':'n','id':'before','request_id':'before','text':'t'}");

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ch.qos.logback.classic.Level;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.NodeConfigFile;
 import io.relaymem.consensus.config.Timeouts;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.config.StorageConfigs;
 import io.relaymem.server.testing.Conditions;
 import io.relaymem.server.testing.InProcessCluster;
 import io.relaymem.server.testing.LogCapture;
@@ -52,7 +53,7 @@ class NodeTest {
     @Test
     void doesNotCampaignBeforeItsClientPortsAreOpen() throws Exception {
         NodeConfig config = TestConfigs.createConfigs(directory, 1, 100).getFirst();
-        NodeStorage.format(new LocalDisk(), config.toStorageConfig());
+        NodeStorage.format(new LocalDisk(), StorageConfigs.fromNodeConfig(config));
         try (LogCapture log = new LogCapture(Level.INFO);
                 Node node = new Node(config, error -> {})) {
             node.connectPeers();

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.probe.ProbeQuorum;
 import io.relaymem.api.probe.ReportHeader;
-import io.relaymem.server.config.SecurityConfig;
+import io.relaymem.config.SecurityConfig;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;
 import io.relaymem.server.testing.InProcessCluster;

@@ -4,8 +4,8 @@ import static io.relaymem.server.testing.SocketClient.getElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.parse.RequestKind;
-import io.relaymem.server.config.PrivateFiles;
-import io.relaymem.server.config.SecurityConfig;
+import io.relaymem.config.PrivateFiles;
+import io.relaymem.config.SecurityConfig;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;
 import io.relaymem.server.testing.Conditions;

@@ -3,7 +3,7 @@ package io.relaymem.server;
 import static io.relaymem.server.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.server.config.SecurityConfig;
+import io.relaymem.config.SecurityConfig;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;
 import io.relaymem.server.testing.InProcessCluster;

@@ -5,8 +5,8 @@ import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.log.Layer;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.SimulatedNode;

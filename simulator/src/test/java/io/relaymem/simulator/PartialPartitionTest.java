@@ -2,8 +2,8 @@ package io.relaymem.simulator;
 
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 
-import io.relaymem.consensus.request.MigrationStep;
-import io.relaymem.consensus.view.Owner;
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Owner;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;

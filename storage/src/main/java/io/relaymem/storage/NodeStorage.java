@@ -1,10 +1,10 @@
 package io.relaymem.storage;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.CompactionStore;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.SnapshotStore;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.file.Disk;
 import io.relaymem.storage.file.DiskFile;
 import io.relaymem.storage.file.LocalDisk;

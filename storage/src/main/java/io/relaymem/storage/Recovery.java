@@ -1,7 +1,7 @@
 package io.relaymem.storage;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.port.SnapshotDescriptor;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.file.CorruptionException;
 import io.relaymem.storage.snapshot.FileSnapshotStore;
 import io.relaymem.storage.snapshot.SnapshotManifest;

@@ -1,6 +1,6 @@
 package io.relaymem.storage;
 
-import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.api.cluster.DiskStatus;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

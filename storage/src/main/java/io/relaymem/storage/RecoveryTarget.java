@@ -1,9 +1,9 @@
 package io.relaymem.storage;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.WalRecordSink;
-import io.relaymem.consensus.view.DiskStatus;
 import org.jspecify.annotations.Nullable;
 
 /** The consensus state that recovery rebuilds from the WAL's records and the snapshot. */

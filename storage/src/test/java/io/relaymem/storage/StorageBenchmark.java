@@ -1,5 +1,6 @@
 package io.relaymem.storage;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Layer;
@@ -9,7 +10,6 @@ import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.WalRecordSink;
 import io.relaymem.consensus.recovery.RecoveredState;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.file.Disk;
 import io.relaymem.storage.file.LocalDisk;
 import io.relaymem.storage.snapshot.SnapshotContent;

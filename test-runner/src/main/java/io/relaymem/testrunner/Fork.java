@@ -1,6 +1,6 @@
 package io.relaymem.testrunner;
 
-import io.relaymem.cluster.CpuSet;
+import io.relaymem.cluster.process.CpuSet;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -60,7 +60,7 @@ record Fork(int number, CpuSet cpus) {
         return runCommand(module, command);
     }
 
-    /** Nodes inherit this class path, and use a class archive only if it starts with that archive's jar. */
+    /** With the jar, nodes start as they do from the launcher: with the server's class path and its class archive. */
     private static String buildClassPath(Path module) throws IOException {
         String testClasses = module.resolve("target/test-classes").toString();
         String dependencies = Files.readString(module.resolve("target/test-classpath"));

@@ -1,6 +1,6 @@
 package io.relaymem.testrunner;
 
-import io.relaymem.cluster.CpuSet;
+import io.relaymem.cluster.process.CpuSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

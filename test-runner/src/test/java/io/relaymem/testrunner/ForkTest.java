@@ -2,7 +2,7 @@ package io.relaymem.testrunner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.cluster.CpuSet;
+import io.relaymem.cluster.process.CpuSet;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -1,8 +1,8 @@
 package io.relaymem.verification;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.MigrationStep;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;

@@ -1,10 +1,10 @@
 package io.relaymem.verification;
 
+import io.relaymem.admin.DigestReport;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.DigestReport;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.history.ActionResult;
 import io.relaymem.verification.history.DigestSample;
 import io.relaymem.verification.history.Event;

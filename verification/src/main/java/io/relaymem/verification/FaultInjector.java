@@ -1,8 +1,8 @@
 package io.relaymem.verification;
 
 import com.google.common.base.Stopwatch;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.support.Polling;
 import io.relaymem.verification.history.ActionResult;
 import io.relaymem.verification.history.EventKind;
 import io.relaymem.verification.history.HistoryClock;

@@ -1,6 +1,6 @@
 package io.relaymem.verification;
 
-import io.relaymem.cluster.ClusterException;
+import io.relaymem.admin.ClusterException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

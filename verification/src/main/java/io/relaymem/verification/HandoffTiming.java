@@ -1,9 +1,9 @@
 package io.relaymem.verification;
 
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.view.Phase;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;

@@ -1,8 +1,8 @@
 package io.relaymem.verification;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.relaymem.cluster.option.OptionChecks;
-import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.admin.option.OptionChecks;
+import io.relaymem.admin.support.JsonFiles;
 import io.relaymem.verification.check.CheckReport;
 import java.io.PrintWriter;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.relaymem.verification;
 
-import io.relaymem.cluster.support.Polling;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.verification.history.HistoryClock;
 import io.relaymem.verification.workload.BackgroundLoops;
 import io.relaymem.verification.workload.Workload;

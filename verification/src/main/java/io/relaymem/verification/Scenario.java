@@ -1,7 +1,7 @@
 package io.relaymem.verification;
 
-import io.relaymem.cluster.LaunchOptions;
 import io.relaymem.cluster.LocalCluster;
+import io.relaymem.cluster.process.LaunchOptions;
 import java.io.IOException;
 
 /** What a run does to its cluster. */

@@ -1,9 +1,9 @@
 package io.relaymem.verification;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.support.Polling;
 import io.relaymem.verification.check.HistoryChecker;
 import io.relaymem.verification.history.HistoryRecord;
 import io.relaymem.verification.workload.WorkloadOptions;

@@ -1,6 +1,6 @@
 package io.relaymem.bench.measure;
 
-import io.relaymem.cluster.delay.PacketCounter;
+import io.relaymem.bench.delay.PacketCounter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;

@@ -1,6 +1,6 @@
 package io.relaymem.bench.measure;
 
-import io.relaymem.cluster.delay.PacketCounts;
+import io.relaymem.bench.delay.PacketCounts;
 
 /**
  * Resource counters at one time, or their increase over an interval.

@@ -1,7 +1,7 @@
 package io.relaymem.bench.measure;
 
 import io.relaymem.bench.BenchException;
-import io.relaymem.cluster.delay.ZoneAddresses;
+import io.relaymem.bench.delay.ZoneAddresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;

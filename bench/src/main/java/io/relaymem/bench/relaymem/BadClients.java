@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.relaymem.admin.local.ClusterNode;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Limits;
 import io.relaymem.bench.BenchException;
-import io.relaymem.cluster.ClusterNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.Socket;

@@ -1,7 +1,7 @@
 package io.relaymem.bench.relaymem;
 
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.bench.BenchException;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.support.Programs;
 import java.nio.file.Files;

@@ -1,6 +1,9 @@
 package io.relaymem.bench.relaymem;
 
 import io.netty.channel.EventLoop;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.bench.BenchException;
 import io.relaymem.bench.spi.BackgroundResult;
 import io.relaymem.bench.spi.Driver;
@@ -10,16 +13,13 @@ import io.relaymem.bench.spi.Sharding;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
-import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.FleetMigration;
 import io.relaymem.cluster.fleet.MigrationPolicy;
 import io.relaymem.cluster.support.ParallelTasks;
-import io.relaymem.consensus.view.Phase;
-import io.relaymem.server.config.FleetMap;
+import io.relaymem.config.FleetMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;

@@ -1,6 +1,6 @@
 package io.relaymem.bench.report;
 
-import io.relaymem.cluster.delay.PacketCounts;
+import io.relaymem.bench.delay.PacketCounts;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package io.relaymem.bench.report;
 
 import io.relaymem.bench.check.CheckResult;
+import io.relaymem.bench.delay.PacketCounts;
 import io.relaymem.bench.load.Traffic;
 import io.relaymem.bench.measure.Measurements;
 import io.relaymem.bench.measure.ResourceUsage;
@@ -13,7 +14,6 @@ import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.workload.Action;
 import io.relaymem.bench.workload.Workload.Burst;
 import io.relaymem.bench.workload.Workload.Event;
-import io.relaymem.cluster.delay.PacketCounts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.relaymem.bench.report;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.admin.support.JsonFiles;
 import io.relaymem.bench.check.CheckResult;
 import io.relaymem.bench.load.Traffic;
 import io.relaymem.bench.measure.ClusterSummary;
@@ -11,8 +12,7 @@ import io.relaymem.bench.report.RunReport.ResourceReport;
 import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.ReplicaComparison;
 import io.relaymem.bench.workload.Workload;
-import io.relaymem.cluster.CpuSet;
-import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.cluster.process.CpuSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -21,7 +21,7 @@ import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workload.Event;
-import io.relaymem.cluster.CpuSet;
+import io.relaymem.cluster.process.CpuSet;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.relaymem.bench.soak;
 
+import io.relaymem.admin.local.ClusterNode;
 import io.relaymem.bench.measure.ResourceMonitor;
-import io.relaymem.cluster.ClusterNode;
 import java.io.File;
 import java.util.Arrays;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.relaymem.bench.soak;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.bench.relaymem.ClientProtocol;
 import io.relaymem.bench.relaymem.ClusterTarget;
 import io.relaymem.bench.report.RunReport;
@@ -12,7 +13,6 @@ import io.relaymem.bench.workload.Action;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.bench.workload.Workloads;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.consensus.request.MigrationStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.relaymem.bench.soak;
 
+import io.relaymem.admin.option.OptionChecks;
+import io.relaymem.admin.support.JsonFiles;
 import io.relaymem.bench.workload.Workload;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.option.OptionChecks;
-import io.relaymem.cluster.support.JsonFiles;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

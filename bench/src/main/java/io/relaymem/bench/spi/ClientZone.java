@@ -1,6 +1,6 @@
 package io.relaymem.bench.spi;
 
-import io.relaymem.cluster.delay.ZoneAddresses;
+import io.relaymem.bench.delay.ZoneAddresses;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package io.relaymem.bench.spi;
 
-import io.relaymem.cluster.CpuSet;
+import io.relaymem.cluster.process.CpuSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

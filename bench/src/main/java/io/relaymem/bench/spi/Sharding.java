@@ -1,8 +1,8 @@
 package io.relaymem.bench.spi;
 
 import io.relaymem.api.HashSlots;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetMap;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetMap;
 import java.util.List;
 import java.util.function.ToIntFunction;
 

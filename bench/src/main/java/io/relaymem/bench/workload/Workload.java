@@ -2,9 +2,9 @@ package io.relaymem.bench.workload;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.relaymem.api.Limits;
-import io.relaymem.cluster.delay.NetworkModel;
-import io.relaymem.cluster.delay.RoundTripOption;
-import io.relaymem.cluster.delay.ZoneAddresses;
+import io.relaymem.bench.delay.NetworkModel;
+import io.relaymem.bench.delay.RoundTripOption;
+import io.relaymem.bench.delay.ZoneAddresses;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

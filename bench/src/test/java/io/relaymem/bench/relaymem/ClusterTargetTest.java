@@ -3,9 +3,9 @@ package io.relaymem.bench.relaymem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
-import io.relaymem.cluster.LaunchOptions;
+import io.relaymem.cluster.process.LaunchOptions;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.bench.check.CheckResult;
 import io.relaymem.bench.measure.LatencySummary;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import java.io.IOException;

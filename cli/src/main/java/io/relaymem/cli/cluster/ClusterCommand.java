@@ -1,17 +1,17 @@
 package io.relaymem.cli.cluster;
 
+import io.relaymem.admin.AdminException;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.option.DirectoryOption;
 import io.relaymem.cli.option.SettingsOptions;
 import io.relaymem.cli.option.TargetOptions;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cli.output.TextReports;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.AdminException;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.cluster.upgrade.UpgradeFinalization;
 import java.io.UncheckedIOException;
 import java.util.List;

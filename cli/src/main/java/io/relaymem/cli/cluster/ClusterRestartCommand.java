@@ -1,15 +1,15 @@
 package io.relaymem.cli.cluster;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.fleet.FleetReport;
 import io.relaymem.cli.option.RollingRestartOptions;
 import io.relaymem.cli.option.TargetOptions;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cli.output.TextReports;
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.fleet.ClusterAdmin;
-import io.relaymem.cluster.security.CredentialOptions;
 import java.util.List;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;

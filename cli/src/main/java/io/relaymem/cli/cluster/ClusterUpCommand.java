@@ -1,18 +1,18 @@
 package io.relaymem.cli.cluster;
 
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.cli.option.ClusterCreationOptions;
 import io.relaymem.cli.option.DirectoryOption;
 import io.relaymem.cli.option.ZonesOption;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cli.output.TextReports;
-import io.relaymem.cluster.ClusterOptions;
-import io.relaymem.cluster.ClusterRestorer;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalDeployment;
 import io.relaymem.cluster.LocalFleet;
+import io.relaymem.cluster.backup.ClusterRestorer;
 import io.relaymem.cluster.security.SecurityDirectory;
-import io.relaymem.server.config.SlotRange;
+import io.relaymem.config.SlotRange;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.BackupHeader;
 import io.relaymem.storage.snapshot.BackupOwner;

@@ -1,9 +1,10 @@
 package io.relaymem.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.option.HostCommandOption;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.LocalMembers;
@@ -12,9 +13,8 @@ import io.relaymem.cluster.fleet.RemoteDeployment;
 import io.relaymem.cluster.fleet.RemoteMembers;
 import io.relaymem.cluster.membership.ClusterMachines;
 import io.relaymem.cluster.membership.MembershipEditor;
-import io.relaymem.cluster.security.CredentialOptions;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetMap;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetMap;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;

@@ -1,14 +1,14 @@
 package io.relaymem.cli.cluster;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.DigestReport;
+import io.relaymem.admin.MigrationTarget;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.option.CredentialOptions;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.cli.option.TargetOptions;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cli.output.TextReports;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.admin.DigestReport;
-import io.relaymem.cluster.admin.MigrationTarget;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.security.CredentialOptions;
-import io.relaymem.consensus.request.MigrationStep;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

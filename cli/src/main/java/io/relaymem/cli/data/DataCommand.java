@@ -1,8 +1,8 @@
 package io.relaymem.cli.data;
 
+import io.relaymem.admin.option.ConnectionOptions;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.option.ConnectionOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;

@@ -1,12 +1,12 @@
 package io.relaymem.cli.fleet;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.option.HostCommandOption;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.fleet.HostsFile;
 import io.relaymem.cluster.move.FleetDeployment;
 import io.relaymem.cluster.move.FleetResizer;
-import io.relaymem.cluster.security.CredentialOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

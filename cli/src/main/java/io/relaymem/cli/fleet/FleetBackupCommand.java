@@ -1,15 +1,15 @@
 package io.relaymem.cli.fleet;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.option.CredentialOptions;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cli.maintenance.BackupReport;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.FleetBackup;
+import io.relaymem.cluster.backup.FleetBackup;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.move.SlotReport;
-import io.relaymem.cluster.security.CredentialOptions;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.server.config.SlotRange;
+import io.relaymem.config.SlotRange;
 import io.relaymem.storage.StorageException;
 import io.relaymem.storage.snapshot.BackupFile;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.relaymem.cli.fleet;
 
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.fleet.ClusterAdmin;
-import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.cluster.zone.FleetZones;
 import java.util.List;
 import picocli.CommandLine.ArgGroup;

@@ -1,15 +1,15 @@
 package io.relaymem.cli.fleet;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.cli.option.DataOptions;
 import io.relaymem.cli.option.ZonesOption;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.ClusterOptions;
-import io.relaymem.cluster.FleetBackup;
+import io.relaymem.cluster.backup.FleetBackup;
 import io.relaymem.cluster.fleet.FleetConfigurator;
 import io.relaymem.cluster.fleet.HostsFile;
-import io.relaymem.server.config.FleetMap;
-import io.relaymem.server.config.NodeSettings;
+import io.relaymem.config.FleetMap;
+import io.relaymem.config.NodeSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;

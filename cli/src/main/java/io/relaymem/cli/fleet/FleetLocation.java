@@ -1,21 +1,21 @@
 package io.relaymem.cli.fleet;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalDeployment;
 import io.relaymem.cluster.LocalFleet;
-import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.DeploymentDirectory;
 import io.relaymem.cluster.fleet.HostsFile;
 import io.relaymem.cluster.fleet.RemoteDeployment;
 import io.relaymem.cluster.move.FleetDeployment;
 import io.relaymem.cluster.move.SlotMover;
-import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.cluster.support.NodeShellCommand;
-import io.relaymem.server.config.SettingsChange;
+import io.relaymem.config.SettingsChange;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;

@@ -2,12 +2,12 @@ package io.relaymem.cli.fleet;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.admin.option.CredentialOptions;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.FleetMigration;
 import io.relaymem.cluster.fleet.MigrationPolicy;
-import io.relaymem.cluster.security.CredentialOptions;
-import io.relaymem.consensus.view.Phase;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.ArgGroup;

@@ -1,10 +1,10 @@
 package io.relaymem.cli.fleet;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.move.SlotMover;
-import io.relaymem.cluster.security.CredentialOptions;
-import io.relaymem.server.config.SlotRange;
+import io.relaymem.config.SlotRange;
 import java.util.BitSet;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;

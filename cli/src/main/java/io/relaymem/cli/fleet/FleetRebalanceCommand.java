@@ -1,8 +1,8 @@
 package io.relaymem.cli.fleet;
 
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.move.BalancePlanner;
-import io.relaymem.cluster.security.CredentialOptions;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

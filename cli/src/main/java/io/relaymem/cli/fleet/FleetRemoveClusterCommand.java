@@ -1,12 +1,12 @@
 package io.relaymem.cli.fleet;
 
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.option.HostCommandOption;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.move.BalancePlanner;
 import io.relaymem.cluster.move.FleetDeployment;
 import io.relaymem.cluster.move.FleetResizer;
 import io.relaymem.cluster.move.SlotMover;
-import io.relaymem.cluster.security.CredentialOptions;
 import java.util.List;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;

@@ -2,8 +2,9 @@ package io.relaymem.cli.fleet;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.ClusterHealth;
@@ -13,7 +14,6 @@ import io.relaymem.cluster.repair.LocalMachines;
 import io.relaymem.cluster.repair.Machines;
 import io.relaymem.cluster.repair.RemoteMachines;
 import io.relaymem.cluster.repair.RepairStep;
-import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.cluster.support.NodeShellCommand;
 import io.relaymem.cluster.support.ParallelTasks;
 import java.nio.file.Path;

@@ -1,12 +1,12 @@
 package io.relaymem.cli.fleet;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.option.RollingRestartOptions;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.MigrationPolicy;
-import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.cluster.upgrade.FleetRollout;
 import io.relaymem.cluster.upgrade.RollingRestart;

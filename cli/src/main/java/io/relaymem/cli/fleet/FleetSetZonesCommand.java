@@ -1,9 +1,9 @@
 package io.relaymem.cli.fleet;
 
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.HostsFile;
-import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.cluster.zone.FleetZones;
 import java.nio.file.Path;
 import java.util.List;

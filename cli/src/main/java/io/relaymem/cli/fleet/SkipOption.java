@@ -1,6 +1,6 @@
 package io.relaymem.cli.fleet;
 
-import io.relaymem.cluster.ClusterException;
+import io.relaymem.admin.ClusterException;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.relaymem.cli.maintenance;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.admin.DigestReport;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.admin.BackupSource;
-import io.relaymem.cluster.admin.DigestReport;
-import io.relaymem.cluster.admin.StorageClient;
+import io.relaymem.cluster.backup.BackupSource;
+import io.relaymem.cluster.backup.StorageClient;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.storage.snapshot.BackupHeader;

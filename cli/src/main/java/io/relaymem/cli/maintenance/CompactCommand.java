@@ -2,9 +2,9 @@ package io.relaymem.cli.maintenance;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.admin.ClusterException;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.admin.StorageClient;
+import io.relaymem.cluster.backup.StorageClient;
 import io.relaymem.cluster.support.ParallelTasks;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.relaymem.cli.maintenance;
 
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.option.TargetOptions;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cli.output.TextReports;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.security.CredentialOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;

@@ -1,13 +1,13 @@
 package io.relaymem.cli.maintenance;
 
+import io.relaymem.admin.AdminClient;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.option.EndpointConverter;
 import io.relaymem.cli.option.HttpEndpoint;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.AdminClient;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.security.CredentialOptions;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

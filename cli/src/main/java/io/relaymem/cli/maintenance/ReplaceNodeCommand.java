@@ -1,13 +1,13 @@
 package io.relaymem.cli.maintenance;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.option.EndpointConverter;
 import io.relaymem.cli.option.HttpEndpoint;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.MachineReplacement;
-import io.relaymem.cluster.security.CredentialOptions;
-import io.relaymem.server.config.NodeAddress;
+import io.relaymem.config.NodeAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;

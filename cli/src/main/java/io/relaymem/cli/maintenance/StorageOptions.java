@@ -1,13 +1,13 @@
 package io.relaymem.cli.maintenance;
 
+import io.relaymem.admin.AdminClient;
+import io.relaymem.admin.MigrationTarget;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.option.TargetOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.AdminClient;
-import io.relaymem.cluster.admin.BackupSource;
-import io.relaymem.cluster.admin.MigrationTarget;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.admin.StorageClient;
-import io.relaymem.cluster.security.CredentialOptions;
+import io.relaymem.cluster.backup.BackupSource;
+import io.relaymem.cluster.backup.StorageClient;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

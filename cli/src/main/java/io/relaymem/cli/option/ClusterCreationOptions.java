@@ -1,9 +1,9 @@
 package io.relaymem.cli.option;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.ClusterOptions;
-import io.relaymem.consensus.view.Phase;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;

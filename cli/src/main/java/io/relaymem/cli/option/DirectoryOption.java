@@ -1,6 +1,6 @@
 package io.relaymem.cli.option;
 
-import io.relaymem.cluster.ClusterException;
+import io.relaymem.admin.ClusterException;
 import io.relaymem.cluster.LocalCluster;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;

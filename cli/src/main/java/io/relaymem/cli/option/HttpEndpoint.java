@@ -1,9 +1,9 @@
 package io.relaymem.cli.option;
 
+import io.relaymem.admin.AdminClient;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.api.Credentials;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.admin.AdminClient;
-import io.relaymem.cluster.security.CredentialOptions;
 
 /**
  * The HTTP address of a node, as {@code --endpoint} gives it.

@@ -1,6 +1,6 @@
 package io.relaymem.cli.option;
 
-import io.relaymem.consensus.view.Phase;
+import io.relaymem.api.cluster.Phase;
 import java.util.stream.Stream;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;

@@ -1,6 +1,6 @@
 package io.relaymem.cli.option;
 
-import io.relaymem.server.config.SettingsChange;
+import io.relaymem.config.SettingsChange;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,12 +1,12 @@
 package io.relaymem.cli.option;
 
+import io.relaymem.admin.AdminClient;
+import io.relaymem.admin.MigrationTarget;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.AdminClient;
-import io.relaymem.cluster.admin.MigrationTarget;
-import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fleet.ClusterAdmin;
-import io.relaymem.cluster.security.CredentialOptions;
-import io.relaymem.server.config.SettingsChange;
+import io.relaymem.config.SettingsChange;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

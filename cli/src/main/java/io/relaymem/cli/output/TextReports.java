@@ -1,12 +1,12 @@
 package io.relaymem.cli.output;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.relaymem.cluster.ClusterNode;
+import io.relaymem.admin.DigestReport;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.cluster.ClusterStatus;
-import io.relaymem.cluster.admin.DigestReport;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.engine.format.Settings;
-import io.relaymem.server.config.SettingsChange;
+import io.relaymem.config.SettingsChange;
 import io.relaymem.server.zone.Zones;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,7 @@ public final class TextReports {
         long retentionMs = status.getFingerprintRetentionMs();
         return "max-memory " + status.getMaxMemoryBytes() + " bytes, fingerprint-retention "
                 + (retentionMs == SettingsChange.UNLIMITED_RETENTION ? "unlimited" : retentionMs + " ms")
-                + (status.getMaxFingerprints() == Settings.DEFAULT_MAX_FINGERPRINT_COUNT
+                + (status.getMaxFingerprints() == ClusterLimits.DEFAULT_MAX_FINGERPRINT_COUNT
                         ? ""
                         : ", max-fingerprints " + status.getMaxFingerprints())
                 + (status.getVectorType().equals("float32") ? "" : ", vector-type " + status.getVectorType());

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cli.output.ReportOutput;
 import io.relaymem.cluster.security.SecurityDirectory;
-import io.relaymem.server.config.TlsConfig;
+import io.relaymem.config.TlsConfig;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;

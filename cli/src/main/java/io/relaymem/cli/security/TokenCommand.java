@@ -2,11 +2,11 @@ package io.relaymem.cli.security;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.option.EndpointConverter;
 import io.relaymem.cli.option.HttpEndpoint;
 import io.relaymem.cli.output.ReportOutput;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.security.CredentialOptions;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.security.TokenFileEditor;
 import io.relaymem.cluster.security.TokenRevoker;

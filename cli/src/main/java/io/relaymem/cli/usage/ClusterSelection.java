@@ -1,11 +1,11 @@
 package io.relaymem.cli.usage;
 
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.cli.option.EndpointConverter;
 import io.relaymem.cli.option.HttpEndpoint;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.fleet.ClusterAdmin;
-import io.relaymem.cluster.security.CredentialOptions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;

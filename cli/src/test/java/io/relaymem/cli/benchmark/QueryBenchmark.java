@@ -2,12 +2,12 @@ package io.relaymem.cli.benchmark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.relaymem.admin.local.ClusterNode;
 import io.relaymem.api.Limits;
 import io.relaymem.api.WriteResult;
 import io.relaymem.client.Change;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,15 +2,15 @@ package io.relaymem.cli.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.cli.clients.ClientWorkload.Acknowledgement;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.Concurrency;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.security.SecurityDirectory;
 import io.relaymem.cluster.security.TokenFileEditor;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.server.security.TokenEntry;
 import java.util.List;
 import java.util.Optional;

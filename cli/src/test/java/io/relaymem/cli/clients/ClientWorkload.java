@@ -3,12 +3,12 @@ package io.relaymem.cli.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.api.RequestIds;
 import io.relaymem.cli.clients.CommandClient.CommandException;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.client.Memory;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.support.Polling;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

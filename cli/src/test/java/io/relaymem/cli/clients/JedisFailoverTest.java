@@ -2,10 +2,10 @@ package io.relaymem.cli.clients;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.api.RequestIds;
 import io.relaymem.cli.clients.CommandClient.CommandException;
 import io.relaymem.cli.support.ClusterFixture;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import java.util.Optional;
 import org.junit.jupiter.api.Assertions;

@@ -1,10 +1,10 @@
 package io.relaymem.cli.scenario;
 
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.cli.support.ClusterFixture;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.fault.NodeDisk;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.check.Promise;
 import java.util.Arrays;
 import java.util.List;

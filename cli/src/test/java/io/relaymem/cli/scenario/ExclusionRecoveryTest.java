@@ -1,11 +1,11 @@
 package io.relaymem.cli.scenario;
 
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cli.support.ClusterFixture;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.verification.check.Promise;
 import java.util.Arrays;
 import java.util.List;

@@ -3,12 +3,12 @@ package io.relaymem.cli.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.admin.AdminResponse;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.AdminResponse;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.verification.check.Promise;
 import io.relaymem.verification.history.EventKind;
 import java.time.Duration;

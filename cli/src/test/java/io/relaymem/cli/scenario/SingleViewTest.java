@@ -2,15 +2,15 @@ package io.relaymem.cli.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.Concurrency;
 import io.relaymem.cli.support.FsyncBreakpoint;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.request.MigrationStep;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.verification.check.Promise;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

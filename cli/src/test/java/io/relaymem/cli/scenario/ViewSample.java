@@ -2,16 +2,16 @@ package io.relaymem.cli.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.AdminClient;
+import io.relaymem.admin.AdminResponse;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.api.RequestIds;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.MemoryRequests;
 import io.relaymem.cli.support.ProgramResult;
-import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.AdminClient;
-import io.relaymem.cluster.admin.AdminResponse;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.support.Polling;
 import java.util.List;
 import java.util.Optional;
 

@@ -2,10 +2,10 @@ package io.relaymem.cli.support;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.check.CheckReport;
 import io.relaymem.verification.check.HistoryChecker;

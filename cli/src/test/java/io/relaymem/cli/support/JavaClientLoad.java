@@ -2,13 +2,13 @@ package io.relaymem.cli.support;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.client.Change;
 import io.relaymem.client.ClientOptions;
 import io.relaymem.client.Memory;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.support.Polling;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.admin.AdminResponse;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.api.RequestIds;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.AdminResponse;
-import io.relaymem.cluster.support.Polling;
 import java.util.List;
 import java.util.Optional;
 

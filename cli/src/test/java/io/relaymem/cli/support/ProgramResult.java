@@ -3,8 +3,8 @@ package io.relaymem.cli.support;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.relaymem.cluster.ClusterNode;
-import io.relaymem.cluster.admin.AdminResponse;
+import io.relaymem.admin.AdminResponse;
+import io.relaymem.admin.local.ClusterNode;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;

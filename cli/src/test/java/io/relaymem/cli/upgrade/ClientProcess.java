@@ -2,8 +2,8 @@ package io.relaymem.cli.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cli.support.ClusterFixture;
-import io.relaymem.cluster.support.Polling;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,11 +1,11 @@
 package io.relaymem.cli.upgrade;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cli.support.ClusterFixture;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.view.Phase;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;

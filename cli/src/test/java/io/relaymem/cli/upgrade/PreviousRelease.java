@@ -3,8 +3,8 @@ package io.relaymem.cli.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.relaymem.admin.support.FileLocks;
 import io.relaymem.cli.support.ProgramResult;
-import io.relaymem.cluster.support.FileLocks;
 import io.relaymem.cluster.support.Programs;
 import java.nio.file.Files;
 import java.nio.file.Path;

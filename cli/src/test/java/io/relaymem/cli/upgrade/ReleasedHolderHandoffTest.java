@@ -1,7 +1,7 @@
 package io.relaymem.cli.upgrade;
 
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.cli.support.ClusterFixture;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.check.Promise;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;

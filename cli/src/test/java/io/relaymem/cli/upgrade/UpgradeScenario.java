@@ -4,15 +4,15 @@ import static io.relaymem.cli.support.ClusterFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.cli.support.JavaClientLoad;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.upgrade.RestartOptions;
 import io.relaymem.cluster.upgrade.RollingRestart;
 import io.relaymem.cluster.upgrade.UpgradeFinalization;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.server.status.BuildInfo;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.FaultInjector;

@@ -1,6 +1,6 @@
 package io.relaymem.cluster.fault;
 
-import io.relaymem.cluster.ClusterException;
+import io.relaymem.admin.ClusterException;
 import io.relaymem.cluster.ClusterStatus;
 import java.io.File;
 import java.io.IOException;

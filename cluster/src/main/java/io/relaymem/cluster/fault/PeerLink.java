@@ -1,6 +1,6 @@
 package io.relaymem.cluster.fault;
 
-import io.relaymem.cluster.ClusterNode;
+import io.relaymem.admin.local.ClusterNode;
 import io.relaymem.cluster.FreePorts;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.relaymem.cluster.fault;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.ClusterNode;
-import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.local.ClusterOptions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,15 +1,15 @@
 package io.relaymem.cluster.fleet;
 
-import io.relaymem.cluster.ClusterException;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.support.FileLocks;
+import io.relaymem.admin.support.JsonFiles;
 import io.relaymem.cluster.security.SecurityDirectory;
-import io.relaymem.cluster.support.FileLocks;
-import io.relaymem.cluster.support.JsonFiles;
-import io.relaymem.server.config.FleetMap;
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.NodeConfigFile;
-import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.config.FleetMap;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.NodeConfigFile;
+import io.relaymem.config.PrivateFiles;
 import io.relaymem.server.zone.ZoneChange;
 import java.io.IOException;
 import java.nio.file.Files;

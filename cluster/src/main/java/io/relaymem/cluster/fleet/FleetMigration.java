@@ -2,14 +2,14 @@ package io.relaymem.cluster.fleet;
 
 import static io.relaymem.cluster.fleet.MigrationPolicy.formatName;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.admin.DigestReport;
-import io.relaymem.cluster.admin.MigrationTarget;
-import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.DigestReport;
+import io.relaymem.admin.MigrationTarget;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cluster.support.ParallelTasks;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.request.MigrationStep;
-import io.relaymem.consensus.view.Phase;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

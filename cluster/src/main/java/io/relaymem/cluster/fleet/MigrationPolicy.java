@@ -1,7 +1,7 @@
 package io.relaymem.cluster.fleet;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.consensus.view.Phase;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.api.cluster.Phase;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;

@@ -1,23 +1,25 @@
 package io.relaymem.cluster.fleet;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.admin.AdminClient;
+import io.relaymem.admin.AdminException;
+import io.relaymem.admin.ClusterException;
 import io.relaymem.api.Credentials;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.RestoreTarget;
-import io.relaymem.cluster.admin.AdminClient;
-import io.relaymem.cluster.admin.AdminException;
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.cluster.backup.RestoreTarget;
 import io.relaymem.cluster.support.ParallelTasks;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetMap;
+import io.relaymem.config.FleetMembership;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.PathChecks;
+import io.relaymem.config.SlotRange;
+import io.relaymem.config.TlsConfig;
 import io.relaymem.consensus.port.HardState;
-import io.relaymem.consensus.view.DiskStatus;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetMap;
-import io.relaymem.server.config.FleetMembership;
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.PathChecks;
-import io.relaymem.server.config.SlotRange;
-import io.relaymem.server.config.TlsConfig;
+import io.relaymem.server.config.NodeGenerations;
+import io.relaymem.server.config.StorageConfigs;
 import io.relaymem.server.security.NodeRestorer;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.WitnessDirectory;
@@ -60,16 +62,16 @@ public final class NodeInitializer {
         HardState hardState = HardState.INITIAL
                 .withDiskVersion(findClusterVersion(config, backup))
                 .withStatusAtMost(status)
-                .withGenerations(NodeAddress.collectGenerations(config.nodes()));
+                .withGenerations(NodeGenerations.collectGenerations(config.nodes()));
         if (backup == null) {
-            NodeStorage.formatDirectory(new LocalDisk(), config.toStorageConfig(), hardState, _ -> {});
+            NodeStorage.formatDirectory(new LocalDisk(), StorageConfigs.fromNodeConfig(config), hardState, _ -> {});
         } else {
             new RestoreTarget(
                             config.clusterName(),
                             findChangedEntry(config).map(FleetCluster::slots).orElse(config.listSlots()))
                     .requireOwnBackup(backup);
             backup.readHeader().requireDimension(config.settings().dimension());
-            NodeRestorer.restoreBackup(config.toStorageConfig(), hardState, backup);
+            NodeRestorer.restoreBackup(StorageConfigs.fromNodeConfig(config), hardState, backup);
         }
     }
 

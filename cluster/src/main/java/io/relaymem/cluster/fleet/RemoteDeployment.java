@@ -1,16 +1,16 @@
 package io.relaymem.cluster.fleet;
 
+import io.relaymem.admin.ClusterException;
 import io.relaymem.api.Credentials;
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.fleet.HostsFile.Host;
 import io.relaymem.cluster.move.FleetDeployment;
 import io.relaymem.cluster.support.NodeShellCommand;
 import io.relaymem.cluster.support.ParallelTasks;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetMap;
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.PathChecks;
-import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetMap;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.PathChecks;
+import io.relaymem.config.PrivateFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;

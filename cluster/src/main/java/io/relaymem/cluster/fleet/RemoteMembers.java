@@ -1,15 +1,15 @@
 package io.relaymem.cluster.fleet;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.support.JsonFiles;
 import io.relaymem.cluster.membership.ClusterMachines;
 import io.relaymem.cluster.move.SlotMover;
-import io.relaymem.cluster.support.JsonFiles;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetMap;
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.NodeAddress;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetMap;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.NodeAddress;
 import io.relaymem.server.zone.ZoneChange;
 import java.nio.file.Path;
 import java.util.List;

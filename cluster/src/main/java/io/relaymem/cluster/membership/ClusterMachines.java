@@ -1,8 +1,8 @@
 package io.relaymem.cluster.membership;
 
-import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.admin.NodeStatus;
 import io.relaymem.cluster.fleet.ClusterAdmin;
-import io.relaymem.server.config.NodeAddress;
+import io.relaymem.config.NodeAddress;
 import io.relaymem.server.zone.ZoneChange;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

@@ -1,16 +1,16 @@
 package io.relaymem.cluster.membership;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.support.FileLocks;
+import io.relaymem.admin.support.JsonFiles;
+import io.relaymem.api.cluster.ClusterLimits;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cluster.fleet.ClusterHealth;
-import io.relaymem.cluster.support.FileLocks;
-import io.relaymem.cluster.support.JsonFiles;
-import io.relaymem.consensus.config.ReplicaConfig;
-import io.relaymem.consensus.view.Phase;
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.PathChecks;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.PathChecks;
 import io.relaymem.server.zone.ZoneChange;
 import io.relaymem.server.zone.Zones;
 import java.io.IOException;
@@ -118,11 +118,11 @@ public final class MembershipEditor {
             throw new ClusterException("node must be one of the members %s, got %d".formatted(memberIds, replacedId));
         }
         List<FleetNode> listed = machines.openAdmin().cluster().listMembers();
-        int nodeId = IntStream.rangeClosed(1, ReplicaConfig.MAX_NODE_COUNT)
+        int nodeId = IntStream.rangeClosed(1, ClusterLimits.MAX_NODE_COUNT)
                 .filter(id -> !memberIds.contains(id) && listed.stream().noneMatch(node -> node.id() == id))
                 .findFirst()
                 .orElseThrow(() -> new ClusterException(
-                        "a cluster has at most %d nodes; remove one first".formatted(ReplicaConfig.MAX_NODE_COUNT)));
+                        "a cluster has at most %d nodes; remove one first".formatted(ClusterLimits.MAX_NODE_COUNT)));
         return new Addition(
                 machines.createAddress(nodeId, host),
                 chooseZone(Zones.parseStatus(status.json()), zone, replacedId),

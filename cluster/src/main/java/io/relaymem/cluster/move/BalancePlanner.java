@@ -1,7 +1,7 @@
 package io.relaymem.cluster.move;
 
+import io.relaymem.admin.ClusterException;
 import io.relaymem.api.HashSlots;
-import io.relaymem.cluster.ClusterException;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

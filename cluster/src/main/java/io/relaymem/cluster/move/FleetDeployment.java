@@ -1,8 +1,8 @@
 package io.relaymem.cluster.move;
 
 import io.relaymem.cluster.fleet.ClusterAdmin;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetMap;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetMap;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.UnaryOperator;

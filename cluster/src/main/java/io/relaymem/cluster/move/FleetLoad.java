@@ -2,10 +2,10 @@ package io.relaymem.cluster.move;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.relaymem.admin.ClusterException;
 import io.relaymem.api.HashSlots;
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.fleet.ClusterAdmin;
-import io.relaymem.server.config.SlotRange;
+import io.relaymem.config.SlotRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,6 +1,6 @@
 package io.relaymem.cluster.move;
 
-import io.relaymem.server.config.SlotRange;
+import io.relaymem.config.SlotRange;
 import java.util.BitSet;
 import java.util.List;
 

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.cluster.fleet.ClusterAdmin;
-import io.relaymem.server.config.SlotRange;
+import io.relaymem.config.SlotRange;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;

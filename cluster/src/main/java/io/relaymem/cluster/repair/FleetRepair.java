@@ -1,6 +1,6 @@
 package io.relaymem.cluster.repair;
 
-import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.admin.NodeStatus;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.ClusterHealth;
 import io.relaymem.cluster.support.ParallelTasks;

@@ -3,9 +3,9 @@ package io.relaymem.cluster.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.util.NetUtil;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.server.config.HostNames;
-import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.config.HostNames;
+import io.relaymem.config.PrivateFiles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;

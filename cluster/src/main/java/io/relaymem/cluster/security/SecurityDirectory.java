@@ -1,9 +1,10 @@
 package io.relaymem.cluster.security;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.server.config.PathChecks;
-import io.relaymem.server.config.PrivateFiles;
-import io.relaymem.server.config.TlsConfig;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.CredentialFiles;
+import io.relaymem.config.PathChecks;
+import io.relaymem.config.PrivateFiles;
+import io.relaymem.config.TlsConfig;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;
 import java.io.IOException;
@@ -21,11 +22,11 @@ public record SecurityDirectory(Path root) {
     private static final String OPERATOR_TOKEN_NAME = "operator";
     private static final String CA_KEY_FILE_NAME = "ca.key";
     private static final TlsConfig NODE_FILES =
-            new TlsConfig(Path.of("node.pem"), Path.of("node.key"), Path.of("ca.pem"));
+            new TlsConfig(Path.of("node.pem"), Path.of("node.key"), Path.of(CredentialFiles.CA_FILE_NAME));
 
     /** Returns the directory that belongs to the cluster or fleet in {@code parent}. */
     public static SecurityDirectory resolveIn(Path parent) {
-        return new SecurityDirectory(parent.resolve("security"));
+        return new SecurityDirectory(CredentialFiles.resolveIn(parent).root());
     }
 
     /** Returns the content of a new cluster's secret file. */
@@ -41,11 +42,11 @@ public record SecurityDirectory(Path root) {
     }
 
     public Path getOperatorTokenFile() {
-        return root.resolve("operator.token");
+        return new CredentialFiles(root).getOperatorTokenFile();
     }
 
     public Path getCaFile() {
-        return root.resolve(NODE_FILES.caFile());
+        return new CredentialFiles(root).getCaFile();
     }
 
     /** Creates the tokens file with one operator token, unless it exists. */

@@ -1,8 +1,8 @@
 package io.relaymem.cluster.security;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.support.FileLocks;
-import io.relaymem.server.config.PathChecks;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.support.FileLocks;
+import io.relaymem.config.PathChecks;
 import io.relaymem.server.security.RevokedToken;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;

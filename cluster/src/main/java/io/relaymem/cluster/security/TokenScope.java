@@ -1,10 +1,11 @@
 package io.relaymem.cluster.security;
 
+import io.relaymem.admin.option.CredentialOptions;
 import io.relaymem.api.Credentials;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetMap;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetMap;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

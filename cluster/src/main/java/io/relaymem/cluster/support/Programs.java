@@ -1,6 +1,6 @@
 package io.relaymem.cluster.support;
 
-import io.relaymem.cluster.ClusterException;
+import io.relaymem.admin.ClusterException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -2,7 +2,7 @@ package io.relaymem.cluster.upgrade;
 
 import io.relaymem.cluster.support.NodeShellCommand;
 import io.relaymem.cluster.support.StateDirectory;
-import io.relaymem.server.config.FleetCluster;
+import io.relaymem.config.FleetCluster;
 import java.nio.file.Path;
 import java.util.Map;
 

@@ -1,6 +1,6 @@
 package io.relaymem.cluster.upgrade;
 
-import io.relaymem.cluster.ClusterException;
+import io.relaymem.admin.ClusterException;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.support.ParallelTasks;
 import java.util.List;

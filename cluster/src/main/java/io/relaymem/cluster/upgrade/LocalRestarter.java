@@ -1,6 +1,6 @@
 package io.relaymem.cluster.upgrade;
 
-import io.relaymem.cluster.ClusterException;
+import io.relaymem.admin.ClusterException;
 import io.relaymem.cluster.ClusterStatus;
 import io.relaymem.cluster.LocalCluster;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.relaymem.cluster.upgrade;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.support.FileLocks;
-import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.support.FileLocks;
+import io.relaymem.admin.support.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.relaymem.cluster.upgrade;
 
-import io.relaymem.cluster.ClusterException;
+import io.relaymem.admin.ClusterException;
 import java.time.Duration;
 
 /**

@@ -1,8 +1,8 @@
 package io.relaymem.cluster.upgrade;
 
-import io.relaymem.cluster.ClusterException;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.NodeStatus;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.ClusterHealth;
 import io.relaymem.cluster.support.NodeShellCommand;

@@ -2,11 +2,11 @@ package io.relaymem.cluster.upgrade;
 
 import static io.relaymem.consensus.view.NodeVersions.NEWEST_VERSION;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.ClusterHealth;
-import io.relaymem.cluster.support.Polling;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,15 +1,15 @@
 package io.relaymem.cluster.zone;
 
 import com.google.common.collect.Iterables;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.admin.AdminClient;
-import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.admin.AdminClient;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.fleet.ClusterHealth;
 import io.relaymem.cluster.support.ParallelTasks;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetNode;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetNode;
 import io.relaymem.server.zone.ZoneChange;
 import io.relaymem.server.zone.Zones;
 import java.time.Duration;

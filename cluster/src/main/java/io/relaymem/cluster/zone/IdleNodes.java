@@ -1,9 +1,9 @@
 package io.relaymem.cluster.zone;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.admin.AdminClient;
+import io.relaymem.admin.AdminClient;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cluster.support.ParallelTasks;
-import io.relaymem.cluster.support.Polling;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

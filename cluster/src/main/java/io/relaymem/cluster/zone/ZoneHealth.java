@@ -1,7 +1,7 @@
 package io.relaymem.cluster.zone;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.relaymem.cluster.admin.NodeStatus;
+import io.relaymem.admin.NodeStatus;
 import io.relaymem.cluster.fleet.ClusterHealth;
 import io.relaymem.server.zone.Zones;
 import java.util.Collection;

@@ -1,7 +1,7 @@
 package io.relaymem.cluster.zone;
 
 import com.google.common.collect.Lists;
-import io.relaymem.cluster.ClusterException;
+import io.relaymem.admin.ClusterException;
 import io.relaymem.cluster.fleet.HostsFile.Host;
 import io.relaymem.server.zone.Zones;
 import java.util.LinkedHashMap;

@@ -3,8 +3,8 @@ package io.relaymem.cluster.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.relaymem.cluster.ClusterNode;
-import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;

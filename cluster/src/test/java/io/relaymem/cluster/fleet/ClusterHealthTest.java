@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.consensus.view.Owner;
-import io.relaymem.consensus.view.Phase;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.SlotRange;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.api.cluster.Owner;
+import io.relaymem.api.cluster.Phase;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.SlotRange;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -2,7 +2,7 @@ package io.relaymem.cluster.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.cluster.support.Polling;
+import io.relaymem.admin.support.Polling;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.relaymem.admin.local.FleetShare;
 import io.relaymem.api.Credentials;
-import io.relaymem.cluster.FleetShare;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetNode;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.relaymem.api.HashSlots;
-import io.relaymem.server.config.SlotRange;
+import io.relaymem.config.SlotRange;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;

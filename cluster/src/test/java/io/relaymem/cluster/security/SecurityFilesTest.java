@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.api.Credentials;
-import io.relaymem.cluster.ClusterOptions;
-import io.relaymem.server.config.ConfigException;
-import io.relaymem.server.config.NodeConfigFile;
-import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.NodeConfigFile;
+import io.relaymem.config.PrivateFiles;
 import io.relaymem.server.security.ClientSecurity;
 import io.relaymem.server.security.TokenEntry;
 import io.relaymem.server.security.TokenFile;

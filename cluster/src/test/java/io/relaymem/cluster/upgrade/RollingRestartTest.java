@@ -2,8 +2,8 @@ package io.relaymem.cluster.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.support.JsonFiles;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

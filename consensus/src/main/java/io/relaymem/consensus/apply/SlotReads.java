@@ -1,5 +1,6 @@
 package io.relaymem.consensus.apply;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.request.NamespaceHashes;
@@ -7,7 +8,6 @@ import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.time.ClusterClock;
-import io.relaymem.consensus.view.DiskStatus;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.config;
 
+import io.relaymem.api.cluster.ClusterLimits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskGenerations {
     /** No node has rejoined. The encoding is one byte. */
-    public static final DiskGenerations INITIAL = new DiskGenerations(new long[ReplicaConfig.MAX_NODE_COUNT + 1]);
+    public static final DiskGenerations INITIAL = new DiskGenerations(new long[ClusterLimits.MAX_NODE_COUNT + 1]);
 
     /** What an operator's override adds to a generation, so that the upper 16 bits count a node's overrides. */
     public static final long OVERRIDE_INCREMENT = 1L << 48;

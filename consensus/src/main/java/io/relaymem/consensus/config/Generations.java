@@ -1,5 +1,6 @@
 package io.relaymem.consensus.config;
 
+import io.relaymem.api.cluster.ClusterLimits;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -61,7 +62,7 @@ public record Generations(Map<Integer, Generation> replacements) {
     public void encode(ByteBuffer output) {
         int maskOffset = output.position();
         output.put((byte) 0);
-        for (int nodeId = 1; !isInitial() && nodeId <= ReplicaConfig.MAX_NODE_COUNT; nodeId++) {
+        for (int nodeId = 1; !isInitial() && nodeId <= ClusterLimits.MAX_NODE_COUNT; nodeId++) {
             Generation generation = replacements.get(nodeId);
             if (generation != null) {
                 output.put(maskOffset, (byte) (output.get(maskOffset) | (1 << nodeId)));
@@ -75,7 +76,7 @@ public record Generations(Map<Integer, Generation> replacements) {
     public static Generations decode(ByteBuffer input) {
         int mask = input.get();
         Generations generations = INITIAL;
-        for (int nodeId = 1; mask != 0 && nodeId <= ReplicaConfig.MAX_NODE_COUNT; nodeId++) {
+        for (int nodeId = 1; mask != 0 && nodeId <= ClusterLimits.MAX_NODE_COUNT; nodeId++) {
             if ((mask & (1 << nodeId)) != 0) {
                 int number = input.getInt();
                 byte[] address = new byte[input.getChar()];

@@ -1,5 +1,7 @@
 package io.relaymem.consensus.config;
 
+import io.relaymem.api.cluster.SnapshotLimits;
+
 /**
  * Size limits of the logs, of replication and of snapshots.
  *

@@ -1,5 +1,7 @@
 package io.relaymem.consensus.config;
 
+import static io.relaymem.api.cluster.ClusterLimits.MAX_NODE_COUNT;
+
 import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.NodeVersions;
 
@@ -11,8 +13,6 @@ import io.relaymem.consensus.view.NodeVersions;
  */
 public record ReplicaConfig(
         int nodeId, int initialNodeCount, Timeouts timeouts, LogLimits limits, int maxClusterVersion) {
-    public static final int MAX_NODE_COUNT = 7;
-
     public ReplicaConfig {
         if (initialNodeCount < 1 || initialNodeCount > MAX_NODE_COUNT || nodeId < 1 || nodeId > MAX_NODE_COUNT) {
             throw new IllegalArgumentException("expected values from 1 to %d, got nodeId=%d, initialNodeCount=%d"

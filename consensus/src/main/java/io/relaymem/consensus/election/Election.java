@@ -1,5 +1,6 @@
 package io.relaymem.consensus.election;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
@@ -11,7 +12,6 @@ import io.relaymem.consensus.state.Quorum;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.relaymem.consensus.election;
 
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.Phase;
 import java.util.function.Predicate;
 
 /**

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.election;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
@@ -9,7 +10,6 @@ import io.relaymem.consensus.state.Quorum;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;

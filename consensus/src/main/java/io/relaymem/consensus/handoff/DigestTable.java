@@ -1,5 +1,7 @@
 package io.relaymem.consensus.handoff;
 
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.Owner;
 import io.relaymem.consensus.handoff.DigestVerdicts.Result;
 import io.relaymem.consensus.handoff.DigestVerdicts.Verdict;
 import io.relaymem.consensus.log.Entry;
@@ -11,8 +13,6 @@ import io.relaymem.consensus.replication.ControlRequests;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.DiskStatus;
-import io.relaymem.consensus.view.Owner;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;

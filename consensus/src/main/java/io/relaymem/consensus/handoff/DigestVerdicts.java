@@ -1,6 +1,6 @@
 package io.relaymem.consensus.handoff;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -45,7 +45,7 @@ final class DigestVerdicts {
 
     DigestVerdicts(int initialNodeCount) {
         verdictCount = initialNodeCount;
-        verdicts = new Verdict[ReplicaConfig.MAX_NODE_COUNT];
+        verdicts = new Verdict[ClusterLimits.MAX_NODE_COUNT];
         Arrays.fill(verdicts, Verdict.NONE);
     }
 

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.handoff;
 
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.election.QuorumRound;
 import io.relaymem.consensus.election.StepDuration;
 import io.relaymem.consensus.log.EntryFormat;
@@ -11,7 +12,6 @@ import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.replication.Leader;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.Phase;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 

@@ -1,18 +1,18 @@
 package io.relaymem.consensus.handoff;
 
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Owner;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.replication.ControlRequests;
 import io.relaymem.consensus.request.MigrationOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.Owner;
-import io.relaymem.consensus.view.Phase;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

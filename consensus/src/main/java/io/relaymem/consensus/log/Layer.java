@@ -1,6 +1,6 @@
 package io.relaymem.consensus.log;
 
-import io.relaymem.consensus.view.Owner;
+import io.relaymem.api.cluster.Owner;
 
 /** A consensus layer. The declaration order is the order of the layers in the committed history. */
 public enum Layer {

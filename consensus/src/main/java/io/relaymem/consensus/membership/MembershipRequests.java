@@ -1,8 +1,8 @@
 package io.relaymem.consensus.membership;
 
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.MembershipChange;
@@ -85,7 +85,7 @@ public final class MembershipRequests {
                     + " on; finalize the upgrade first";
         }
         if (request.kind() == MembershipRequest.Kind.ADD) {
-            int maxId = Math.min(membership.highestId() + 1, ReplicaConfig.MAX_NODE_COUNT);
+            int maxId = Math.min(membership.highestId() + 1, ClusterLimits.MAX_NODE_COUNT);
             if (membership.isMember(nodeId)) {
                 return "node " + nodeId + " is a member already; the members are " + membership.listMembers();
             }

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.message;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Fence;
@@ -7,7 +8,6 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.request.WriteOutcome;
-import io.relaymem.consensus.view.DiskStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

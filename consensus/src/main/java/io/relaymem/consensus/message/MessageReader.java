@@ -1,5 +1,6 @@
 package io.relaymem.consensus.message;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.EntryFormat;
 import io.relaymem.consensus.log.Fence;
@@ -8,7 +9,6 @@ import io.relaymem.consensus.log.LeaderHistory;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
-import io.relaymem.consensus.view.DiskStatus;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

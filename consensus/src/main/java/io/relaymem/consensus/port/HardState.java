@@ -1,9 +1,9 @@
 package io.relaymem.consensus.port;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.Layer;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.NodeVersions;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;

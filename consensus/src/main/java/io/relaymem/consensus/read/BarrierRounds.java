@@ -1,6 +1,6 @@
 package io.relaymem.consensus.read;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.state.ReplicaContext;
@@ -155,7 +155,7 @@ final class BarrierRounds {
         round.selectedNanos = nowNanos;
         round.deferredMask = 0;
         int silentMask = nodeMask & state.getDurableMembership().voterMask() & ~round.reports.getReporterMask();
-        for (int nodeId = 1; nodeId <= ReplicaConfig.MAX_NODE_COUNT; nodeId++) {
+        for (int nodeId = 1; nodeId <= ClusterLimits.MAX_NODE_COUNT; nodeId++) {
             if (nodeId == context.getNodeId()) {
                 onReply(nodeId, ownReplyFactory.apply(createRequest()));
             } else if ((silentMask & (1 << nodeId)) != 0) {

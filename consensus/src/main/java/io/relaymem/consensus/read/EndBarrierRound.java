@@ -1,9 +1,9 @@
 package io.relaymem.consensus.read;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.DiskStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.relaymem.consensus.read;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
@@ -13,7 +14,6 @@ import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.Quorum;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.DiskStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -70,7 +70,7 @@ public final class ReadBarrier {
         this.peers = peers;
         this.isLoadingSnapshot = isLoadingSnapshot;
         this.rounds = new BarrierRounds(state, peers.getRoundTrips(), this::createReply);
-        this.isPeerAhead = new boolean[ReplicaConfig.MAX_NODE_COUNT + 1];
+        this.isPeerAhead = new boolean[ClusterLimits.MAX_NODE_COUNT + 1];
         this.namespaceRoundNanos = context.getNowNanos();
     }
 

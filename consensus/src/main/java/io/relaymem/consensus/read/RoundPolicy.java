@@ -1,6 +1,6 @@
 package io.relaymem.consensus.read;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.state.RoundTrips;
 
@@ -100,7 +100,7 @@ final class RoundPolicy {
                 ? MIN_DISTANT_MARGIN_NANOS
                 : MIN_TIMEOUT_MARGIN_NANOS;
         long timeoutNanos = Long.MAX_VALUE;
-        for (int nodeId = 1; nodeId <= ReplicaConfig.MAX_NODE_COUNT; nodeId++) {
+        for (int nodeId = 1; nodeId <= ClusterLimits.MAX_NODE_COUNT; nodeId++) {
             if ((nodeMask & ~reporterMask & (1 << nodeId)) != 0) {
                 long marginNanos = Math.max(minMarginNanos, 4 * roundTrips.getVariationNanos(nodeId));
                 timeoutNanos = Math.min(

@@ -1,13 +1,13 @@
 package io.relaymem.consensus.recovery;
 
+import io.relaymem.api.cluster.ClusterLimits;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.DiskGenerations;
-import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.DiskStatus;
 import java.util.function.IntConsumer;
 
 /**
@@ -55,7 +55,7 @@ public final class DiskGenerationTracker {
         DiskGenerations received = envelope.diskGenerations()
                 .resetReplacedMachines(
                         envelope.generations(), state.getHardState().generations());
-        for (int nodeId = 1; nodeId <= ReplicaConfig.MAX_NODE_COUNT; nodeId++) {
+        for (int nodeId = 1; nodeId <= ClusterLimits.MAX_NODE_COUNT; nodeId++) {
             if (received.getGeneration(nodeId) > getRecordedGeneration(nodeId)) {
                 adoptGeneration(nodeId, received.getGeneration(nodeId), envelope.sender());
             }

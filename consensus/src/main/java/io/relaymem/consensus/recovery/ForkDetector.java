@@ -1,13 +1,13 @@
 package io.relaymem.consensus.recovery;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.state.AppliedState;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.DiskStatus;
 import java.util.Arrays;
 import java.util.List;
 
@@ -43,7 +43,7 @@ public final class ForkDetector {
         this.isHistoryAccepted = state.getHardState().legacyStatus() != DiskStatus.CURRENT;
         this.context = state.getContext();
         this.applied = state.getApplied();
-        this.conflictingIncarnations = new long[ReplicaConfig.MAX_NODE_COUNT + 1];
+        this.conflictingIncarnations = new long[ClusterLimits.MAX_NODE_COUNT + 1];
     }
 
     /** Returns false if the sender of {@code envelope} is known to have another history. */

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.recovery;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.log.ChunkPool;
@@ -15,7 +16,6 @@ import io.relaymem.consensus.port.WalRecordSink;
 import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.DiskStatus;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package io.relaymem.consensus.recovery;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.replication.ControlRequests;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
 
 /** Makes a stale or unverified node current: it must apply an entry that was created after its process started. */
 public final class Rejoin {

@@ -1,7 +1,7 @@
 package io.relaymem.consensus.recovery;
 
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.request.MaintenanceOutcome;
@@ -92,7 +92,7 @@ public final class Replacements {
             return;
         }
         state.recordHardState(state.getHardState().withGenerations(merged));
-        for (int nodeId = 1; nodeId <= ReplicaConfig.MAX_NODE_COUNT; nodeId++) {
+        for (int nodeId = 1; nodeId <= ClusterLimits.MAX_NODE_COUNT; nodeId++) {
             if (merged.getGeneration(nodeId).supersedes(known.getGeneration(nodeId))) {
                 replacementListener.accept(nodeId);
             }

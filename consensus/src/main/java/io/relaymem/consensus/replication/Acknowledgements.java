@@ -1,11 +1,11 @@
 package io.relaymem.consensus.replication;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.state.Quorum;
 import io.relaymem.consensus.state.ReplicaContext;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
 import java.util.Arrays;
 import java.util.Map;
@@ -32,7 +32,7 @@ final class Acknowledgements {
     private final long[] answerNanos;
 
     /** By node, the rejoin token of its latest answer, which identifies the process and its disk generation. */
-    private final long[] answerTokens = new long[ReplicaConfig.MAX_NODE_COUNT];
+    private final long[] answerTokens = new long[ClusterLimits.MAX_NODE_COUNT];
 
     /**
      * When the leader last received an answer with a new token. The processes that answer a later request all ran at this moment, so
@@ -46,13 +46,13 @@ final class Acknowledgements {
     Acknowledgements(ReplicaContext context, EntryLog log, long electedNanos) {
         this.context = context;
         this.log = log;
-        this.presenceNanos = new long[ReplicaConfig.MAX_NODE_COUNT];
+        this.presenceNanos = new long[ClusterLimits.MAX_NODE_COUNT];
         Arrays.fill(presenceNanos, electedNanos);
         this.answerNanos = presenceNanos.clone();
         this.stableSinceNanos = electedNanos;
         this.quorumContactNanos = electedNanos;
         this.currentMajorityContactNanos = electedNanos;
-        this.latest = new Acknowledgement[ReplicaConfig.MAX_NODE_COUNT];
+        this.latest = new Acknowledgement[ClusterLimits.MAX_NODE_COUNT];
         Arrays.setAll(latest, slot -> new Acknowledgement(slot + 1, 0, DiskStatus.STALE, 0, electedNanos));
     }
 

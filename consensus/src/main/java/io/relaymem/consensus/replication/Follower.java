@@ -1,6 +1,6 @@
 package io.relaymem.consensus.replication;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
@@ -28,7 +28,7 @@ public final class Follower {
         this.state = state;
         this.context = state.getContext();
         this.leaderContactListener = leaderContactListener;
-        this.slowStartNanos = new long[ReplicaConfig.MAX_NODE_COUNT + 1];
+        this.slowStartNanos = new long[ClusterLimits.MAX_NODE_COUNT + 1];
         Arrays.fill(slowStartNanos, context.getNowNanos());
         this.slowEndNanos = slowStartNanos.clone();
     }

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.replication;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.log.Checksums;
 import io.relaymem.consensus.log.EntryLog;
@@ -19,7 +20,6 @@ import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
 import java.util.LinkedHashMap;
 import java.util.List;

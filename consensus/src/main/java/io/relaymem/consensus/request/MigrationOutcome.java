@@ -1,5 +1,6 @@
 package io.relaymem.consensus.request;
 
+import io.relaymem.api.cluster.MigrationStep;
 import java.util.List;
 
 /** The result of a {@link MigrationStep} or of a digest check. */

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.snapshot;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.port.CompactionStore;
@@ -7,7 +8,6 @@ import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.DiskStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

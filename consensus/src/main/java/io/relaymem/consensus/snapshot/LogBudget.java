@@ -1,7 +1,8 @@
 package io.relaymem.consensus.snapshot;
 
-import io.relaymem.consensus.config.ReplicaConfig;
-import io.relaymem.consensus.config.SnapshotLimits;
+import io.relaymem.api.cluster.ClusterLimits;
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.SnapshotLimits;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
@@ -13,7 +14,6 @@ import io.relaymem.consensus.state.LogPressure;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.DiskStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -41,7 +41,7 @@ final class LogBudget {
         this.context = state.getContext();
         this.limits = context.getLimits().snapshots();
         this.peers = peers;
-        this.lastReachableNanos = new long[ReplicaConfig.MAX_NODE_COUNT + 1];
+        this.lastReachableNanos = new long[ClusterLimits.MAX_NODE_COUNT + 1];
         Arrays.fill(lastReachableNanos, context.getNowNanos());
         this.lastWritableNanos = context.getNowNanos();
     }

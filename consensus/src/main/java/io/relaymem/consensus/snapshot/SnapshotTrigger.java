@@ -1,11 +1,11 @@
 package io.relaymem.consensus.snapshot;
 
-import io.relaymem.consensus.config.SnapshotLimits;
+import io.relaymem.api.cluster.Phase;
+import io.relaymem.api.cluster.SnapshotLimits;
 import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when the log has grown enough for a snapshot. */

@@ -1,5 +1,6 @@
 package io.relaymem.consensus.snapshot;
 
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
@@ -15,7 +16,6 @@ import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.Phase;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;

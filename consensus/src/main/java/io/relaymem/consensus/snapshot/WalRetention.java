@@ -1,6 +1,6 @@
 package io.relaymem.consensus.snapshot;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.SnapshotDescriptor;
@@ -22,9 +22,9 @@ final class WalRetention {
     private final ChunkServer server;
 
     /** By node id, the position after which the peer needs the log, and when that last changed or the peer had a download. */
-    private final Position[] neededPositions = new Position[ReplicaConfig.MAX_NODE_COUNT + 1];
+    private final Position[] neededPositions = new Position[ClusterLimits.MAX_NODE_COUNT + 1];
 
-    private final long[] progressNanos = new long[ReplicaConfig.MAX_NODE_COUNT + 1];
+    private final long[] progressNanos = new long[ClusterLimits.MAX_NODE_COUNT + 1];
 
     /** The positions of this node's last two snapshots. */
     private Position latestPosition = Position.ORIGIN;

@@ -1,5 +1,7 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.api.cluster.Owner;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Fence;
@@ -11,8 +13,6 @@ import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.NodeVersions;
-import io.relaymem.consensus.view.Owner;
-import io.relaymem.consensus.view.Phase;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.numbering.HistoryOrigin;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.ReplicaListener;
-import io.relaymem.consensus.view.DiskStatus;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;

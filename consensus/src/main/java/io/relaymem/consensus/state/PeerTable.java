@@ -1,6 +1,7 @@
 package io.relaymem.consensus.state;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.ClockReading;
@@ -11,7 +12,6 @@ import io.relaymem.consensus.message.TimestampEcho;
 import io.relaymem.consensus.port.StateMachine;
 import io.relaymem.consensus.time.ClusterClock;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -62,7 +62,7 @@ public final class PeerTable {
     public PeerTable(ReplicaState state) {
         this.state = state;
         this.context = state.getContext();
-        this.peers = new Peer[ReplicaConfig.MAX_NODE_COUNT + 1];
+        this.peers = new Peer[ClusterLimits.MAX_NODE_COUNT + 1];
         Arrays.setAll(peers, _ -> new Peer());
         this.clock = new ClusterClock(state, this::isQuorum);
         this.roundTrips = new RoundTrips(context.config(), context.incarnation());

@@ -1,6 +1,6 @@
 package io.relaymem.consensus.state;
 
-import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.view.Membership;
 
 /**

@@ -1,5 +1,7 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.EntryFormat;
@@ -14,10 +16,8 @@ import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.WriteAheadLog;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.NodeVersions;
-import io.relaymem.consensus.view.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** The state that all parts of a replica share. Every durable change goes through here, into the one WAL, in order. */

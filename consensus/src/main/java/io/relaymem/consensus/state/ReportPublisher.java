@@ -1,5 +1,6 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryLog;
@@ -10,7 +11,6 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.request.ReadSubmission;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.LastWriteTable;
 import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.ReportView;

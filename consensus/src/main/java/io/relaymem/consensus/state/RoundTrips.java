@@ -1,5 +1,6 @@
 package io.relaymem.consensus.state;
 
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.message.TimestampEcho;
 import io.relaymem.consensus.view.Membership;
@@ -41,7 +42,7 @@ public final class RoundTrips {
         this.incarnation = incarnation;
         this.membership = config.getInitialMembership();
         this.maxSampleAgeNanos = 2 * config.timeouts().getContactNanos();
-        this.peers = new Peer[ReplicaConfig.MAX_NODE_COUNT + 1];
+        this.peers = new Peer[ClusterLimits.MAX_NODE_COUNT + 1];
         Arrays.setAll(peers, _ -> new Peer());
     }
 

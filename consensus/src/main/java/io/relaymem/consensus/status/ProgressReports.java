@@ -1,5 +1,6 @@
 package io.relaymem.consensus.status;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.handoff.DigestTable;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
@@ -13,7 +14,6 @@ import io.relaymem.consensus.state.PeerTable;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.upgrade.ClusterUpgrade;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.consensus.view.RestoreStatus;
 import java.util.ArrayList;

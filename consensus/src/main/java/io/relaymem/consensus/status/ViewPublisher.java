@@ -1,5 +1,8 @@
 package io.relaymem.consensus.status;
 
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.Owner;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
@@ -15,10 +18,7 @@ import io.relaymem.consensus.state.Quorum;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
-import io.relaymem.consensus.view.Owner;
-import io.relaymem.consensus.view.Phase;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;

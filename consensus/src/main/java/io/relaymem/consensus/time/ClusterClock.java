@@ -1,6 +1,6 @@
 package io.relaymem.consensus.time;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.ClockReading;
 import io.relaymem.consensus.port.Clock;
@@ -89,7 +89,7 @@ public final class ClusterClock {
         this.peerClocks = new PeerClocks(context);
         this.support = new TimeSupport(state, peerClocks.getMaxErrorMs() + 2 * STEP_THRESHOLD_MS);
         this.anchor = clock.getAnchorStore().readAnchor();
-        long[] deadlinesMs = new long[ReplicaConfig.MAX_NODE_COUNT + 1];
+        long[] deadlinesMs = new long[ClusterLimits.MAX_NODE_COUNT + 1];
         Arrays.fill(deadlinesMs, Long.MIN_VALUE);
         deadlinesMs[context.getNodeId()] = NO_DEADLINE;
         this.lagDeadlinesMs = deadlinesMs;

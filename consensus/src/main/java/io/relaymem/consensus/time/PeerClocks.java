@@ -1,6 +1,6 @@
 package io.relaymem.consensus.time;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.consensus.message.ClockReading;
 import io.relaymem.consensus.state.ReplicaContext;
 import io.relaymem.consensus.view.Membership;
@@ -30,7 +30,7 @@ final class PeerClocks {
         this.context = context;
         this.delayLimitMs = context.getTimeouts().getContactNanos() / 1_000_000;
         this.ageLimitMs = 2 * delayLimitMs;
-        this.latestSamples = new ClockSample[ReplicaConfig.MAX_NODE_COUNT + 1];
+        this.latestSamples = new ClockSample[ClusterLimits.MAX_NODE_COUNT + 1];
         this.boundedSamples = new ClockSample[latestSamples.length];
     }
 

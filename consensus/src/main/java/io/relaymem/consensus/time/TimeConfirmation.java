@@ -1,6 +1,6 @@
 package io.relaymem.consensus.time;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.state.ReplicaContext;
 import java.util.Arrays;
@@ -35,7 +35,7 @@ public final class TimeConfirmation {
     public TimeConfirmation(ReplicaContext context, ClusterClock clock) {
         this.context = context;
         this.clock = clock;
-        this.confirmedRounds = new long[ReplicaConfig.MAX_NODE_COUNT + 1];
+        this.confirmedRounds = new long[ClusterLimits.MAX_NODE_COUNT + 1];
         this.pendingReplies = new Message.TimeReply[confirmedRounds.length];
         this.startNanos = context.getNowNanos() - MIN_ROUND_INTERVAL_NANOS;
         confirmedRounds[context.getNodeId()] = Long.MAX_VALUE;

@@ -1,6 +1,6 @@
 package io.relaymem.consensus.upgrade;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
@@ -41,7 +41,7 @@ public final class ClusterUpgrade {
         this.context = state.getContext();
         this.peers = peers;
         this.controlRequests = controlRequests;
-        this.versionsByNodeId = new NodeVersions[ReplicaConfig.MAX_NODE_COUNT + 1];
+        this.versionsByNodeId = new NodeVersions[ClusterLimits.MAX_NODE_COUNT + 1];
         Arrays.fill(versionsByNodeId, NodeVersions.FIRST);
     }
 

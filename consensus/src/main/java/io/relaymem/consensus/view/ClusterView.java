@@ -1,5 +1,8 @@
 package io.relaymem.consensus.view;
 
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.Owner;
+import io.relaymem.api.cluster.Phase;
 import org.jspecify.annotations.Nullable;
 
 /**

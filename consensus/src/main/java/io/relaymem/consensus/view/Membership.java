@@ -1,6 +1,6 @@
 package io.relaymem.consensus.view;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +13,7 @@ import java.util.List;
  * @param exclusion it restricts the quorums of the voters; a change of the nodes ends it
  */
 public record Membership(int revision, int voterMask, int learnerMask, int highestId, Exclusion exclusion) {
-    public static final int MAX_NODE_ID = ReplicaConfig.MAX_NODE_COUNT;
+    public static final int MAX_NODE_ID = ClusterLimits.MAX_NODE_COUNT;
     public static final int ENCODED_BYTES = Integer.BYTES + 3 + Exclusion.ENCODED_BYTES;
 
     public Membership(int revision, int voterMask, int learnerMask, int highestId) {

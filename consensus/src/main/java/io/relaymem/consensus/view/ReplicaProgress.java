@@ -1,5 +1,6 @@
 package io.relaymem.consensus.view;
 
+import io.relaymem.api.cluster.DiskStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
@@ -24,7 +25,6 @@ import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.NodeVersions;
 import java.nio.ByteBuffer;

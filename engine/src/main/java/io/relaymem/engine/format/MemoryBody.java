@@ -1,7 +1,8 @@
 package io.relaymem.engine.format;
 
+import io.relaymem.api.vector.VectorEncoding;
+import io.relaymem.api.vector.VectorType;
 import io.relaymem.engine.vector.CompactVector;
-import io.relaymem.engine.vector.VectorType;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -69,7 +70,7 @@ public record MemoryBody(
                 text,
                 metadata,
                 type.ordinal() << TYPE_SHIFT | vectorFormat,
-                CompactVector.encodeVector(type, components));
+                VectorEncoding.encodeVector(type, components));
     }
 
     public static boolean isCompact(int vectorFormat) {
@@ -90,7 +91,7 @@ public record MemoryBody(
             return vectorFormat * Float.BYTES;
         }
         boolean isInt8 = vectorFormat >>> TYPE_SHIFT == VectorType.INT8.ordinal();
-        return CompactVector.getByteCount(isInt8 ? VectorType.INT8 : VectorType.FLOAT16, getDimension(vectorFormat));
+        return VectorEncoding.getByteCount(isInt8 ? VectorType.INT8 : VectorType.FLOAT16, getDimension(vectorFormat));
     }
 
     public static MemoryBody decode(UnsafeBuffer body) {

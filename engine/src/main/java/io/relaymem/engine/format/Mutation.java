@@ -5,7 +5,7 @@ import io.relaymem.api.Operation;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.filter.Filter;
 import io.relaymem.api.parse.JsonRequestParser;
-import io.relaymem.engine.vector.VectorType;
+import io.relaymem.api.vector.VectorType;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;

@@ -1,6 +1,7 @@
 package io.relaymem.engine.format;
 
-import io.relaymem.engine.vector.VectorType;
+import io.relaymem.api.cluster.ClusterLimits;
+import io.relaymem.api.vector.VectorType;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -26,9 +27,6 @@ public record Settings(
         @Nullable VectorType vectorType,
         long maxFingerprintCount) {
     public static final long UNLIMITED_RETENTION = Long.MAX_VALUE;
-
-    /** 99 days at 350 writes per second, in 30 GB of disk. */
-    public static final long DEFAULT_MAX_FINGERPRINT_COUNT = 3_000_000_000L;
 
     private static final int VERSION_1_BYTES = 1 + 2 * Long.BYTES + 2 * Integer.BYTES;
     private static final int VERSION_2_BYTES = VERSION_1_BYTES + 2 * Long.BYTES;
@@ -57,7 +55,7 @@ public record Settings(
                 revision,
                 1,
                 VectorType.FLOAT32,
-                DEFAULT_MAX_FINGERPRINT_COUNT);
+                ClusterLimits.DEFAULT_MAX_FINGERPRINT_COUNT);
     }
 
     public static Settings decode(ByteBuffer input) {
@@ -75,7 +73,7 @@ public record Settings(
                 version == VERSION_1 ? 0 : input.getLong(),
                 version == FORMAT_VERSION ? input.get() : 1,
                 version == FORMAT_VERSION ? decodeVectorType(input.get()) : VectorType.FLOAT32,
-                version == FORMAT_VERSION ? input.getLong() : DEFAULT_MAX_FINGERPRINT_COUNT);
+                version == FORMAT_VERSION ? input.getLong() : ClusterLimits.DEFAULT_MAX_FINGERPRINT_COUNT);
     }
 
     private static @Nullable VectorType decodeVectorType(byte ordinal) {

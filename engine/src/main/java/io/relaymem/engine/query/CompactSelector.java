@@ -1,12 +1,12 @@
 package io.relaymem.engine.query;
 
+import io.relaymem.api.vector.VectorEncoding;
+import io.relaymem.api.vector.VectorType;
 import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.MemoryRecord;
-import io.relaymem.engine.vector.CompactVector;
 import io.relaymem.engine.vector.QueryVector;
 import io.relaymem.engine.vector.UpperBounds;
 import io.relaymem.engine.vector.VectorBlock;
-import io.relaymem.engine.vector.VectorType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
@@ -67,7 +67,7 @@ final class CompactSelector {
     private void finishBatch(QueryVector query) {
         if (batchCount > 0) {
             prefetcher.loadRanges(
-                    batchVectors, batchCount, CompactVector.getByteCount(batchType, query.getDimension()));
+                    batchVectors, batchCount, VectorEncoding.getByteCount(batchType, query.getDimension()));
             query.getCompactWeights(batchType).computeUpperBounds(batchVectors, batchCount, batchBounds);
             System.arraycopy(batchBounds, 0, bounds.getValues(), recordCount - batchCount, batchCount);
             batchCount = 0;

@@ -17,12 +17,12 @@ import static io.relaymem.engine.offheap.NativeMemory.putShort;
 import static io.relaymem.engine.offheap.NativeMemory.putUnsigned48;
 import static io.relaymem.engine.offheap.NativeMemory.readBytes;
 
+import io.relaymem.api.vector.VectorType;
 import io.relaymem.engine.format.MemoryBody;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.NativeChecksum;
 import io.relaymem.engine.offheap.Prefetcher;
-import io.relaymem.engine.vector.VectorType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import org.agrona.concurrent.UnsafeBuffer;

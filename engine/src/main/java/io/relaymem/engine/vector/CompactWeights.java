@@ -10,6 +10,8 @@ import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 
+import io.relaymem.api.vector.VectorEncoding;
+import io.relaymem.api.vector.VectorType;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 
@@ -44,7 +46,7 @@ public final class CompactWeights {
 
     CompactWeights(VectorType type, int dimension) {
         this.type = type;
-        codesOffset = CompactVector.getCodesOffset(type, dimension);
+        codesOffset = VectorEncoding.getCodesOffset(type, dimension);
         codesPerLane = type == VectorType.INT8 ? Integer.BYTES : Integer.BYTES / Short.BYTES;
         int codesPerVector = codesPerLane * FLOATS.length();
         weights = new float[Math.ceilDiv(dimension, codesPerVector) * codesPerVector];
@@ -99,7 +101,7 @@ public final class CompactWeights {
                                 .mul(codes.lanewise(LSHL, 8).lanewise(ASHR, 24).convert(I2F, 0)))
                         .add(FloatVector.fromArray(FLOATS, weights, i + 3 * laneCount)
                                 .mul(codes.lanewise(ASHR, 24).convert(I2F, 0)))
-                        .mul(CompactVector.getScale(address, i / CompactVector.BLOCK_SIZE))
+                        .mul(CompactVector.getScale(address, i / VectorEncoding.BLOCK_SIZE))
                         .add(sum);
             }
             products[vector] = FLOAT_ZERO.add(sum).reduceLanes(ADD);

@@ -3,6 +3,7 @@ package io.relaymem.engine.vector;
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.vector.SimdKernels.SCORE_LANE_COUNT;
 
+import io.relaymem.api.vector.VectorType;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;

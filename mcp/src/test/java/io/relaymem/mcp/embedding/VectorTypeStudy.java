@@ -2,8 +2,8 @@ package io.relaymem.mcp.embedding;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Comparators;
-import io.relaymem.engine.vector.CompactVector;
-import io.relaymem.engine.vector.VectorType;
+import io.relaymem.api.vector.VectorEncoding;
+import io.relaymem.api.vector.VectorType;
 import io.relaymem.mcp.embedding.RetrievalTask.Item;
 import java.io.File;
 import java.io.IOException;
@@ -50,7 +50,7 @@ final class VectorTypeStudy {
         List<List<Integer>> expected = findNearest(documents, queries, UnaryOperator.identity());
         for (VectorType type : List.of(VectorType.FLOAT16, VectorType.INT8)) {
             List<List<Integer>> found =
-                    findNearest(documents, queries, vector -> CompactVector.roundVector(type, vector));
+                    findNearest(documents, queries, vector -> VectorEncoding.roundVector(type, vector));
             long foundCount = IntStream.range(0, queries.size())
                     .mapToLong(i -> found.get(i).stream()
                             .filter(expected.get(i)::contains)

@@ -3,6 +3,7 @@ package io.relaymem.peers.cluster;
 import static io.relaymem.peers.cluster.NodeLayout.NODE_COUNT;
 
 import io.netty.channel.EventLoop;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.bench.BenchException;
 import io.relaymem.bench.spi.CpuAssignment;
 import io.relaymem.bench.spi.Driver;
@@ -10,7 +11,6 @@ import io.relaymem.bench.spi.DriverOptions;
 import io.relaymem.bench.spi.Target;
 import io.relaymem.bench.workload.Action;
 import io.relaymem.bench.workload.Workload;
-import io.relaymem.cluster.support.Polling;
 import io.relaymem.peers.driver.BatchConnection;
 import io.relaymem.peers.driver.BatchingDriver;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.relaymem.peers.search;
 
+import io.relaymem.admin.support.Polling;
 import io.relaymem.bench.BenchException;
 import io.relaymem.cluster.FreePorts;
-import io.relaymem.cluster.support.Polling;
 import io.relaymem.peers.cluster.ProcessTrees;
 import io.relaymem.peers.postgres.PostgresServer;
 import java.io.IOException;

@@ -1,13 +1,13 @@
 package io.relaymem.peers.search;
 
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.client.Change;
 import io.relaymem.client.Query;
 import io.relaymem.client.RelaymemClient;
-import io.relaymem.cluster.ClusterNode;
-import io.relaymem.cluster.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.consensus.view.Phase;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,7 @@
 package io.relaymem.server.config;
 
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.NodeConfigFile;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Executors;

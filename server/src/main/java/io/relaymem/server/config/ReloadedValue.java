@@ -1,5 +1,6 @@
 package io.relaymem.server.config;
 
+import io.relaymem.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

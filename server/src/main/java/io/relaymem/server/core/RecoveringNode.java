@@ -1,6 +1,7 @@
 package io.relaymem.server.core;
 
 import io.relaymem.api.Limits;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.EntryType;
@@ -9,7 +10,6 @@ import io.relaymem.consensus.port.BufferAllocator;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.recovery.RecoveredState;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.format.Command;
 import io.relaymem.storage.RecoveryTarget;

@@ -1,10 +1,10 @@
 package io.relaymem.server.fleet;
 
-import io.relaymem.server.config.ConfigException;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetMap;
-import io.relaymem.server.config.FleetMembership;
-import io.relaymem.server.config.SlotRange;
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetMap;
+import io.relaymem.config.FleetMembership;
+import io.relaymem.config.SlotRange;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

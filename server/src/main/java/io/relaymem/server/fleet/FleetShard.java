@@ -1,7 +1,7 @@
 package io.relaymem.server.fleet;
 
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.SlotRange;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.SlotRange;
 import java.util.Comparator;
 import java.util.List;
 

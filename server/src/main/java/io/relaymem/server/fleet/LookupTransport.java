@@ -1,10 +1,10 @@
 package io.relaymem.server.fleet;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.server.clock.MonotonicClock;
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.loop.WorkerPool;
 import io.relaymem.server.status.StatusSource;

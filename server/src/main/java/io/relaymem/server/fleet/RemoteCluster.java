@@ -1,7 +1,7 @@
 package io.relaymem.server.fleet;
 
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetNode;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetNode;
 import io.relaymem.server.fleet.RoleDatagram.Role;
 import java.util.List;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package io.relaymem.server.fleet;
 
 import io.netty.util.NetUtil;
-import io.relaymem.server.config.ConfigException;
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.server.status.StatusSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;

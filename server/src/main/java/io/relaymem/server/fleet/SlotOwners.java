@@ -1,11 +1,11 @@
 package io.relaymem.server.fleet;
 
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetMap;
+import io.relaymem.config.SlotRange;
 import io.relaymem.engine.move.SlotEntries;
 import io.relaymem.engine.move.SlotEntry;
 import io.relaymem.engine.move.SlotTable;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetMap;
-import io.relaymem.server.config.SlotRange;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.relaymem.server.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.server.move.SlotService;
 import io.relaymem.server.security.ClientIdentity;
 import java.util.Set;

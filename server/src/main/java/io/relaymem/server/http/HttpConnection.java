@@ -13,7 +13,7 @@ import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.JsonRequestParser;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.api.parse.RequestKind;
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.server.connection.ClientConnection;
 import io.relaymem.server.connection.RequestProcessor;
 import io.relaymem.server.fleet.FleetRouter;

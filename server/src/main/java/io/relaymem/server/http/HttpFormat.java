@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.relaymem.api.ErrorCode;
-import io.relaymem.server.config.NodeAddress;
+import io.relaymem.config.NodeAddress;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
 import java.nio.charset.StandardCharsets;

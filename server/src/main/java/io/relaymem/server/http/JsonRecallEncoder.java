@@ -2,9 +2,9 @@ package io.relaymem.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.relaymem.config.SlotRange;
 import io.relaymem.engine.ByteView;
 import io.relaymem.engine.MemoryView;
-import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.server.reply.Scores;

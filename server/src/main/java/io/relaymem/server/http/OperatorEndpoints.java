@@ -4,13 +4,14 @@ import com.google.common.collect.Sets;
 import io.netty.handler.codec.http.HttpMethod;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.api.parse.CommandParameters;
 import io.relaymem.api.parse.RequestErrors;
 import io.relaymem.consensus.request.MigrationOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.engine.move.SlotTable;
+import io.relaymem.server.config.OwnedSlots;
 import io.relaymem.server.move.MoveAdmin;
 import io.relaymem.server.move.SlotService;
 import io.relaymem.server.request.PreallocatedErrors;
@@ -139,7 +140,7 @@ public final class OperatorEndpoints {
         Zones zones = statusSource.getZoneStore().getZones();
         int nodeId = statusSource.getConfig().nodeId();
         SlotTable table = view.servesRecalls() ? replica.getEngine().getSlotTable() : SlotTable.UNINITIALIZED;
-        String slots = table.isInitialized() ? statusSource.getConfig().formatOwnedSlots(table) : null;
+        String slots = table.isInitialized() ? OwnedSlots.formatSlots(statusSource.getConfig(), table) : null;
         exchange.sendJson(
                 view.servesRecalls() && !zones.isDrained(nodeId) ? 200 : 503,
                 StatusJson.renderHealth(view, zones, nodeId, slots));

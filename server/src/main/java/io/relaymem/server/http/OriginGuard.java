@@ -6,8 +6,8 @@ import io.netty.util.NetUtil;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
-import io.relaymem.server.config.HostNames;
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.config.HostNames;
+import io.relaymem.config.NodeConfig;
 import java.util.Set;
 import java.util.TreeSet;
 

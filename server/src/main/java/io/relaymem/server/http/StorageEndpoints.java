@@ -8,11 +8,12 @@ import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.CommandParameters;
 import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.consensus.request.CompactionOutcome;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.engine.move.SlotTable;
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.OwnedSlots;
 import io.relaymem.server.request.PreallocatedErrors;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.security.TokenStore;
@@ -110,7 +111,7 @@ final class StorageEndpoints {
                 .put("index", done.index())
                 .put("cluster_id", config.clusterId().toString())
                 .put("cluster", config.clusterName())
-                .put("slots", config.formatOwnedSlots(table))
+                .put("slots", OwnedSlots.formatSlots(config, table))
                 .put("dimension", config.settings().dimension())
                 .put("max_memory_bytes", replica.getEngine().getStatistics().maxMemoryBytes())
                 // A string, because many JSON libraries round 64-bit integers.

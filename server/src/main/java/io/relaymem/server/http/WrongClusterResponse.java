@@ -3,7 +3,7 @@ package io.relaymem.server.http;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.HashSlots;
-import io.relaymem.server.config.FleetNode;
+import io.relaymem.config.FleetNode;
 import io.relaymem.server.fleet.FleetShard;
 import io.relaymem.server.reply.ReplyBuffer;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.relaymem.server.loop;
 
 import io.netty.util.NetUtil;
+import io.relaymem.config.ConfigException;
 import io.relaymem.server.clock.MonotonicClock;
-import io.relaymem.server.config.ConfigException;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;

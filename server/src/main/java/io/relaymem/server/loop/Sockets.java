@@ -24,7 +24,7 @@ import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
-import io.relaymem.server.config.ConfigException;
+import io.relaymem.config.ConfigException;
 import java.net.InetSocketAddress;
 import java.util.Iterator;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.relaymem.server.move;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.RecordFiles;
 import io.relaymem.engine.move.MoveStatus;
-import io.relaymem.server.config.ConfigException;
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.RecordFiles;
 import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.fleet.FleetShard;
 import java.nio.file.Path;

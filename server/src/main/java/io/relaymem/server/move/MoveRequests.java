@@ -1,8 +1,8 @@
 package io.relaymem.server.move;
 
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.SlotRange;
 import io.relaymem.consensus.numbering.IndexJump;
-import io.relaymem.server.config.ConfigException;
-import io.relaymem.server.config.SlotRange;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.relaymem.server.move;
 
+import io.relaymem.config.SlotRange;
 import io.relaymem.engine.move.OutgoingMove;
 import io.relaymem.engine.move.SlotEntries;
 import io.relaymem.engine.move.SlotEntry;
 import io.relaymem.engine.move.SlotState;
 import io.relaymem.engine.move.SlotTable;
-import io.relaymem.server.config.SlotRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

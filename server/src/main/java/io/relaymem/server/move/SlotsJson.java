@@ -3,6 +3,7 @@ package io.relaymem.server.move;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.config.SlotRange;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.move.IncomingMove;
 import io.relaymem.engine.move.Move;
@@ -10,7 +11,6 @@ import io.relaymem.engine.move.OutgoingMove;
 import io.relaymem.engine.move.SlotEntries;
 import io.relaymem.engine.move.SlotEntry;
 import io.relaymem.engine.move.SlotTable;
-import io.relaymem.server.config.SlotRange;
 import java.util.BitSet;
 import java.util.Locale;
 

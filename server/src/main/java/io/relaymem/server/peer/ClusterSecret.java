@@ -1,7 +1,7 @@
 package io.relaymem.server.peer;
 
-import io.relaymem.server.config.ConfigException;
-import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -1,14 +1,14 @@
 package io.relaymem.server.peer;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.Transport;
 import io.relaymem.server.clock.MonotonicClock;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -64,7 +64,7 @@ public final class EntrySender implements Transport, PeerListener {
         this.isPeerNeeded = isPeerNeeded;
         loop = new IoLoop("entry-sender", onFatalError);
         transport = new PeerTransport(config, loop, this, /* isEntrySender= */ true);
-        linksByNodeId = new PeerLink[ReplicaConfig.MAX_NODE_COUNT + 1];
+        linksByNodeId = new PeerLink[ClusterLimits.MAX_NODE_COUNT + 1];
         for (int nodeId = 1; nodeId < linksByNodeId.length; nodeId++) {
             if (nodeId != config.nodeId()) {
                 linksByNodeId[nodeId] = transport.getLink(nodeId, TrafficClass.ENTRIES);

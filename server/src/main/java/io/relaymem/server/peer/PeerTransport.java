@@ -3,14 +3,14 @@ package io.relaymem.server.peer;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.ClientAuth;
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
+import io.relaymem.config.DialOverride;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.port.Transport;
 import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.server.clock.MonotonicClock;
-import io.relaymem.server.config.DialOverride;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.security.CredentialStatus;
@@ -58,7 +58,7 @@ public final class PeerTransport implements Transport {
         tls = NodeTls.loadIfConfigured(config, ClientAuth.REQUIRE);
         NodeAddress local = config.getNode(config.nodeId());
         listenAddress = Sockets.resolveAddress(local.host(), local.peerPort());
-        for (int peerId = 1; peerId <= ReplicaConfig.MAX_NODE_COUNT; peerId++) {
+        for (int peerId = 1; peerId <= ClusterLimits.MAX_NODE_COUNT; peerId++) {
             if (peerId != local.id()) {
                 addLinks(peerId);
             }

@@ -1,9 +1,9 @@
 package io.relaymem.server.reply;
 
 import io.relaymem.api.ErrorCode;
+import io.relaymem.config.NodeAddress;
 import io.relaymem.engine.MemoryView;
 import io.relaymem.engine.RecallSink;
-import io.relaymem.server.config.NodeAddress;
 
 /** Encodes the reply to one request in its protocol. Implementations are immutable. */
 public interface ReplyFormat {

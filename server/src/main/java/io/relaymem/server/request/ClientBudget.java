@@ -1,7 +1,7 @@
 package io.relaymem.server.request;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.relaymem.server.config.NodeSettings;
+import io.relaymem.config.NodeSettings;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,13 +1,13 @@
 package io.relaymem.server.request;
 
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.config.SettingsChange;
 import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.MembershipRequest;
 import io.relaymem.consensus.request.MigrationOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.server.config.SettingsChange;
 import java.util.function.Consumer;
 
 /** All that client-facing code may use of the replica. Cluster state is available only as a {@link ClusterView}. */

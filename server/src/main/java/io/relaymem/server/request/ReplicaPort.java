@@ -3,10 +3,10 @@ package io.relaymem.server.request;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.parse.RequestErrors;
+import io.relaymem.config.NodeAddress;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.engine.MemoryEngine;
-import io.relaymem.server.config.NodeAddress;
 
 /** The part of the replica that a {@link RequestScheduler} uses. */
 public interface ReplicaPort {

@@ -1,7 +1,7 @@
 package io.relaymem.server.request;
 
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.probe.NodeReports;
 

@@ -1,12 +1,12 @@
 package io.relaymem.server.resp;
 
 import io.relaymem.api.HashSlots;
+import io.relaymem.api.cluster.Phase;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.SlotRange;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.Phase;
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.fleet.FleetRouter;
 import io.relaymem.server.fleet.FleetShard;
 import io.relaymem.server.zone.Zones;

@@ -1,7 +1,7 @@
 package io.relaymem.server.resp;
 
 import io.relaymem.api.ErrorCode;
-import io.relaymem.server.config.NodeAddress;
+import io.relaymem.config.NodeAddress;
 import io.relaymem.server.probe.ProbedRecall;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;

@@ -1,7 +1,7 @@
 package io.relaymem.server.resp;
 
+import io.relaymem.config.SlotRange;
 import io.relaymem.engine.MemoryView;
-import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.reply.ReplyFormat;
 import java.util.BitSet;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.relaymem.server.security;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslHandler;
-import io.relaymem.server.config.ConfigException;
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.TlsConfig;
 import io.relaymem.server.config.ReloadedValue;
-import io.relaymem.server.config.TlsConfig;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.relaymem.server.security;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
 import io.relaymem.server.security.RevocationFile.Integrity;
 import java.util.BitSet;

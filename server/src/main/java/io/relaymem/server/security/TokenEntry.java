@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.hash.Hashing;
-import io.relaymem.server.config.ConfigException;
+import io.relaymem.config.ConfigException;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;

@@ -1,7 +1,7 @@
 package io.relaymem.server.security;
 
-import io.relaymem.server.config.ConfigException;
-import io.relaymem.server.config.PrivateFiles;
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.PrivateFiles;
 import io.relaymem.server.config.RestoreSourceFile;
 import io.relaymem.server.security.RevocationFile.Integrity;
 import io.relaymem.storage.DataDirectory;

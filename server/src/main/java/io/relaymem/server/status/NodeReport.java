@@ -1,11 +1,11 @@
 package io.relaymem.server.status;
 
+import io.relaymem.config.NodeConfig;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.EngineStatistics;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.move.SlotTable;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.move.RestoreState;
 import io.relaymem.server.security.CredentialStatus;
 import io.relaymem.server.security.TokenStatus;

@@ -1,8 +1,8 @@
 package io.relaymem.server.status;
 
+import io.relaymem.config.NodeConfig;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.Membership;
-import io.relaymem.server.config.NodeConfig;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -3,15 +3,16 @@ package io.relaymem.server.status;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.relaymem.api.cluster.Phase;
+import io.relaymem.config.NodeAddress;
 import io.relaymem.consensus.request.MigrationOutcome;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.Membership;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.consensus.view.RestoreStatus;
 import io.relaymem.engine.EngineStatistics;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.SettingsChange;
+import io.relaymem.server.config.OwnedSlots;
+import io.relaymem.server.config.SettingsEntries;
 import io.relaymem.server.move.RestoreState;
 import io.relaymem.server.zone.Zones;
 import java.util.HexFormat;
@@ -42,7 +43,7 @@ public final class StatusJson {
                 .put("applied_index", report.progress().appliedIndex());
         putFenceAndLayers(status, report.view());
         status.put("cluster_id", report.config().clusterId().toString())
-                .put("slots", report.config().formatOwnedSlots(report.slotTable()))
+                .put("slots", OwnedSlots.formatSlots(report.config(), report.slotTable()))
                 .put("has_moved_slots", report.slotTable().isInitialized())
                 .put("message_format_version", report.progress().versions().getMessageFormatVersion())
                 .put("build", BuildInfo.getBuild())
@@ -89,7 +90,7 @@ public final class StatusJson {
                 .put("max_memory_bytes", report.settings().maxMemoryBytes())
                 .put(
                         "fingerprint_retention_ms",
-                        SettingsChange.of(report.settings()).fingerprintRetentionMs())
+                        SettingsEntries.getValues(report.settings()).fingerprintRetentionMs())
                 .put("max_fingerprints", report.settings().maxFingerprintCount())
                 .put("vector_type", report.settings().getWriteVectorType().toString())
                 .put("file_max_memory_bytes", report.fileMaxMemoryBytes());

@@ -1,8 +1,8 @@
 package io.relaymem.server.status;
 
+import io.relaymem.config.NodeConfig;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.Membership;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.move.SlotService;
 import io.relaymem.server.usage.UsageService;
 import io.relaymem.server.zone.ZoneStore;

@@ -1,9 +1,9 @@
 package io.relaymem.server.warmup;
 
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.consensus.request.MigrationOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.server.clock.MonotonicClock;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.request.RequestCounters;
 import io.relaymem.server.status.StatusSource;
 import java.io.IOException;

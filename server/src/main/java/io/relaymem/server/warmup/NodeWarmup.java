@@ -2,9 +2,9 @@ package io.relaymem.server.warmup;
 
 import com.google.common.reflect.ClassPath;
 import com.google.common.reflect.Reflection;
+import io.relaymem.api.vector.VectorType;
+import io.relaymem.config.NodeSettings;
 import io.relaymem.engine.EngineWarmup;
-import io.relaymem.engine.vector.VectorType;
-import io.relaymem.server.config.NodeSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -18,8 +18,12 @@ public final class NodeWarmup {
      */
     public static final String MODE_PROPERTY = "relaymem.warmup";
 
-    private static final List<String> PRELOADED_PACKAGES =
-            List.of("io.relaymem.api.", "io.relaymem.consensus.", "io.relaymem.engine.", "io.relaymem.server.");
+    private static final List<String> PRELOADED_PACKAGES = List.of(
+            "io.relaymem.api.",
+            "io.relaymem.config.",
+            "io.relaymem.consensus.",
+            "io.relaymem.engine.",
+            "io.relaymem.server.");
 
     private NodeWarmup() {}
 

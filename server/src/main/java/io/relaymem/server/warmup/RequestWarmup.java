@@ -1,9 +1,9 @@
 package io.relaymem.server.warmup;
 
 import com.google.common.base.Stopwatch;
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.server.clock.MonotonicClock;
-import io.relaymem.server.config.ConfigException;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.http.OperatorEndpoints;
 import io.relaymem.server.request.RequestCounters;
 import io.relaymem.server.status.StatusSource;

@@ -2,6 +2,7 @@ package io.relaymem.server.warmup;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.relaymem.config.SlotRange;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.LogLimits;
@@ -15,7 +16,6 @@ import io.relaymem.consensus.request.WriteSubmission;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.clock.SystemClock;
-import io.relaymem.server.config.SlotRange;
 import io.relaymem.server.core.ApplyThreads;
 import io.relaymem.server.core.NodeCore;
 import io.relaymem.server.core.NodeCoreConfig;

@@ -1,5 +1,6 @@
 package io.relaymem.server.warmup;
 
+import io.relaymem.config.NodeConfig;
 import io.relaymem.consensus.numbering.ClientNumbering;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.request.WriteSubmission;
@@ -7,7 +8,6 @@ import io.relaymem.consensus.view.LastWriteTable;
 import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.ReportView;
 import io.relaymem.engine.MemoryEngine;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.probe.NodeReports;
 import io.relaymem.server.request.RequestGateway;

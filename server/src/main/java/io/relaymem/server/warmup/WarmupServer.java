@@ -1,7 +1,7 @@
 package io.relaymem.server.warmup;
 
+import io.relaymem.config.NodeConfig;
 import io.relaymem.server.clock.MonotonicClock;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.connection.RecallWorkers;
 import io.relaymem.server.connection.RequestProcessor;
 import io.relaymem.server.http.HttpConnection;

@@ -1,9 +1,9 @@
 package io.relaymem.server.zone;
 
+import io.relaymem.config.NodeAddress;
 import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.server.clock.MonotonicClock;
-import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.request.ReplicaGateway;
 import io.relaymem.server.status.StatusSource;
 import java.util.List;

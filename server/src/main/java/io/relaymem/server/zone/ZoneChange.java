@@ -1,10 +1,10 @@
 package io.relaymem.server.zone;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.relaymem.server.config.ConfigException;
-import io.relaymem.server.config.PathChecks;
-import io.relaymem.server.config.PrivateFiles;
-import io.relaymem.server.config.RecordFiles;
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.PathChecks;
+import io.relaymem.config.PrivateFiles;
+import io.relaymem.config.RecordFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.relaymem.server.zone;
 
-import io.relaymem.server.config.ConfigException;
+import io.relaymem.config.ConfigException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

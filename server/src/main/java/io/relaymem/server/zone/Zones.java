@@ -2,7 +2,7 @@ package io.relaymem.server.zone;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.relaymem.server.config.ConfigException;
+import io.relaymem.config.ConfigException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -3,6 +3,9 @@ package io.relaymem.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.relaymem.config.ConfigException;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.NodeConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +67,8 @@ class NodeConfigFileTest {
                 readText(MINIMAL.replace("\"lease_ms\": 500", "\"max_memory_bytes\": " + (maxMemoryMib << 20)));
 
         assertThat(config.settings().snapshotMinBytes()).isEqualTo(snapshotMib << 20);
-        assertThat(config.toStorageConfig().limits().maxSegmentBytes()).isEqualTo(segmentMib << 20);
+        assertThat(StorageConfigs.fromNodeConfig(config).limits().maxSegmentBytes())
+                .isEqualTo(segmentMib << 20);
     }
 
     private NodeConfig readText(String text) throws IOException {

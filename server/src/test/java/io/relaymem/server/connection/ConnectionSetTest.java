@@ -4,7 +4,7 @@ import static io.relaymem.server.testing.Conditions.takeNext;
 import static io.relaymem.server.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.request.ClientBudget;

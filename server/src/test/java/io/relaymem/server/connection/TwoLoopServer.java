@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.channel.Channel;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.consensus.numbering.ClientNumbering;
 import io.relaymem.consensus.request.ReadSubmission;
 import io.relaymem.consensus.view.LastWriteTable;
@@ -12,7 +13,6 @@ import io.relaymem.consensus.view.ReportView;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.server.clock.MonotonicClock;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
 import io.relaymem.server.probe.NodeReports;

@@ -3,8 +3,8 @@ package io.relaymem.server.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.relaymem.server.config.FleetMembership;
-import io.relaymem.server.config.SlotRange;
+import io.relaymem.config.FleetMembership;
+import io.relaymem.config.SlotRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.relaymem.server.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.server.config.FleetNode;
+import io.relaymem.config.FleetNode;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -2,9 +2,9 @@ package io.relaymem.server.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.SlotRange;
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.SlotRange;
 import io.relaymem.server.fleet.RoleDatagram.Role;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

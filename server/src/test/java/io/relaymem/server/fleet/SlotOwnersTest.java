@@ -2,16 +2,16 @@ package io.relaymem.server.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.config.FleetCluster;
+import io.relaymem.config.FleetMap;
+import io.relaymem.config.FleetNode;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.SlotRange;
 import io.relaymem.engine.move.EntryPosition;
 import io.relaymem.engine.move.MoveCommand;
 import io.relaymem.engine.move.MoveRules;
 import io.relaymem.engine.move.OwnerHint;
 import io.relaymem.engine.move.SlotTable;
-import io.relaymem.server.config.FleetCluster;
-import io.relaymem.server.config.FleetMap;
-import io.relaymem.server.config.FleetNode;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.SlotRange;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;

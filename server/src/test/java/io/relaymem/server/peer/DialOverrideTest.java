@@ -2,10 +2,10 @@ package io.relaymem.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.relaymem.config.DialOverride;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.consensus.message.Envelope;
-import io.relaymem.server.config.DialOverride;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.testing.TestConfigs;
 import java.net.InetAddress;

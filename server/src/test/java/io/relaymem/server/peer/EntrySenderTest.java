@@ -3,6 +3,7 @@ package io.relaymem.server.peer;
 import static io.relaymem.server.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.config.NodeConfig;
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.ChunkPool;
@@ -15,7 +16,6 @@ import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.numbering.HistoryOrigin;
 import io.relaymem.consensus.view.NodeVersions;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.testing.TestConfigs;
 import java.io.IOException;

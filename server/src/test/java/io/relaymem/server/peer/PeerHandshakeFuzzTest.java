@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.consensus.message.Envelope;
-import io.relaymem.server.config.NodeConfig;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.testing.Fuzzer;
 import io.relaymem.server.testing.TestConfigs;

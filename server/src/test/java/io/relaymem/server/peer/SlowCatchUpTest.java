@@ -2,9 +2,10 @@ package io.relaymem.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.NodeConfigFile;
 import io.relaymem.server.Node;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.config.StorageConfigs;
 import io.relaymem.server.testing.InProcessCluster;
 import io.relaymem.server.testing.SocketClient;
 import io.relaymem.server.testing.TestConfigs;
@@ -31,7 +32,7 @@ class SlowCatchUpTest {
     void acceptsNoClientWhoseRecallsItWouldRefuse(@TempDir Path directory) throws Exception {
         List<NodeConfig> configs = TestConfigs.createConfigs(directory, 3, 1_000);
         NodeConfig lateConfig = configs.getLast();
-        NodeStorage.format(new LocalDisk(), lateConfig.toStorageConfig());
+        NodeStorage.format(new LocalDisk(), StorageConfigs.fromNodeConfig(lateConfig));
         try (InProcessCluster cluster = new InProcessCluster(configs.subList(0, 2));
                 BlackholeProxy first = new BlackholeProxy(lateConfig.getNode(1).peerPort());
                 BlackholeProxy second = new BlackholeProxy(lateConfig.getNode(2).peerPort());

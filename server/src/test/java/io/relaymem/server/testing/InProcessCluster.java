@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.server.Node;
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.server.config.StorageConfigs;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.file.LocalDisk;
 import java.io.IOException;
@@ -27,7 +28,7 @@ public final class InProcessCluster implements AutoCloseable {
         this.configs = configs;
         BufferLeakDetector.beginScope();
         for (NodeConfig config : configs) {
-            NodeStorage.format(new LocalDisk(), config.toStorageConfig());
+            NodeStorage.format(new LocalDisk(), StorageConfigs.fromNodeConfig(config));
             Node node = new Node(config, fatalErrors::add);
             nodes.add(node);
             node.connectPeers();

@@ -1,8 +1,9 @@
 package io.relaymem.server.testing;
 
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.NodeConfigFile;
 import io.relaymem.server.NodeMain;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.NodeConfigFile;
+import io.relaymem.server.config.StorageConfigs;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.file.LocalDisk;
 import java.io.File;
@@ -20,7 +21,7 @@ public final class NodeProcesses {
     public static ProcessBuilder prepareProcess(NodeConfig config, Path configFile) throws IOException {
         linkWitnessDirectoryToTmpfs(config);
         NodeConfigFile.writeConfig(configFile, config);
-        NodeStorage.format(new LocalDisk(), config.toStorageConfig());
+        NodeStorage.format(new LocalDisk(), StorageConfigs.fromNodeConfig(config));
         return new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--add-modules=jdk.incubator.vector",
@@ -54,7 +55,7 @@ public final class NodeProcesses {
         }
         config.witnessDir()
                 .toRealPath()
-                .resolve(config.toStorageConfig().getWitnessFile().getFileName())
+                .resolve(StorageConfigs.fromNodeConfig(config).getWitnessFile().getFileName())
                 .toFile()
                 .deleteOnExit();
     }

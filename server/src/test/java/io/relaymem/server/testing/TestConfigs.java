@@ -1,10 +1,10 @@
 package io.relaymem.server.testing;
 
-import io.relaymem.server.config.NodeAddress;
-import io.relaymem.server.config.NodeConfig;
-import io.relaymem.server.config.NodeSettings;
-import io.relaymem.server.config.PrivateFiles;
-import io.relaymem.server.config.SecurityConfig;
+import io.relaymem.config.NodeAddress;
+import io.relaymem.config.NodeConfig;
+import io.relaymem.config.NodeSettings;
+import io.relaymem.config.PrivateFiles;
+import io.relaymem.config.SecurityConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

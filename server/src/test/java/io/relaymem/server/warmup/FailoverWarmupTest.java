@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.relaymem.api.parse.RequestKind;
-import io.relaymem.server.config.NodeConfig;
+import io.relaymem.config.NodeConfig;
 import io.relaymem.server.request.RequestCounters;
 import io.relaymem.server.status.StatusSource;
 import io.relaymem.server.testing.TestConfigs;

@@ -1,8 +1,8 @@
 package io.relaymem.simulator.cluster;
 
+import io.relaymem.api.cluster.SnapshotLimits;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.ReplicaConfig;
-import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.engine.EngineOptions;

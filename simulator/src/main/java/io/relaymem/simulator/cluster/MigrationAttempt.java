@@ -1,8 +1,8 @@
 package io.relaymem.simulator.cluster;
 
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.request.MigrationOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import org.jspecify.annotations.Nullable;
 
 /** One operator command: a migration step or a digest check. */

@@ -5,13 +5,13 @@ import ch.qos.logback.classic.Logger;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.cluster.ClusterLimits;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.MembershipChange;
 import io.relaymem.consensus.message.Envelope;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.Membership;
 import io.relaymem.simulator.event.EventQueue;
 import io.relaymem.simulator.event.SeededRandom;
@@ -64,7 +64,7 @@ public final class SimulatedCluster implements AutoCloseable {
         this.settings = settings;
         this.random = random;
         this.network = new Network(
-                ReplicaConfig.MAX_NODE_COUNT + MAX_REPLACEMENT_COUNT + MAX_ADDITION_COUNT,
+                ClusterLimits.MAX_NODE_COUNT + MAX_REPLACEMENT_COUNT + MAX_ADDITION_COUNT,
                 events,
                 random,
                 packet -> getNode(packet.receiver()).receivePacket(packet),
@@ -79,7 +79,7 @@ public final class SimulatedCluster implements AutoCloseable {
 
     /** Lets the membership grow to the highest node id. It must precede any replacement. */
     public void reserveNodeIds() {
-        while (nodes.size() < ReplicaConfig.MAX_NODE_COUNT) {
+        while (nodes.size() < ClusterLimits.MAX_NODE_COUNT) {
             SimulatedNode placeholder = SimulatedNode.createPlaceholder(this, nodes.size() + 1);
             nodes.add(placeholder);
             machines.add(placeholder);

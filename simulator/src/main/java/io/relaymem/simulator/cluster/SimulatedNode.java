@@ -1,5 +1,6 @@
 package io.relaymem.simulator.cluster;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.log.DamagedEntryException;
@@ -9,7 +10,6 @@ import io.relaymem.consensus.recovery.DivergedException;
 import io.relaymem.consensus.recovery.SupersededException;
 import io.relaymem.consensus.state.ReplicaState;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.store.DamagedStateException;

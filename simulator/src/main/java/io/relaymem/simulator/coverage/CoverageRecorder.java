@@ -1,5 +1,9 @@
 package io.relaymem.simulator.coverage;
 
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Owner;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Fence;
 import io.relaymem.consensus.log.Layer;
@@ -9,14 +13,10 @@ import io.relaymem.consensus.message.RoundKind;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.request.MigrationOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.state.LayerState;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
-import io.relaymem.consensus.view.Owner;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.engine.WriteStatus;
 import io.relaymem.simulator.cluster.AppliedEntry;

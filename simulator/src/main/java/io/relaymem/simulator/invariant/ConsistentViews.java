@@ -1,8 +1,8 @@
 package io.relaymem.simulator.invariant;
 
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.Owner;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
-import io.relaymem.consensus.view.Owner;
 import io.relaymem.simulator.cluster.AppliedEntry;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;

@@ -1,8 +1,8 @@
 package io.relaymem.simulator.invariant;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.ReplicaListener;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.NodeDisk;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.storage.RecoveryDiagnosis;

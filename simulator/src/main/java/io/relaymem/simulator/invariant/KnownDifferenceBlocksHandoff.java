@@ -1,8 +1,8 @@
 package io.relaymem.simulator.invariant;
 
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.port.ReplicaListener;
 import io.relaymem.consensus.request.MigrationOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.cluster.Attempt;
 import io.relaymem.simulator.cluster.MigrationAttempt;
 import io.relaymem.simulator.cluster.SimulatedCluster;

@@ -1,7 +1,7 @@
 package io.relaymem.simulator.invariant;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.Attempt;
 import io.relaymem.simulator.cluster.MigrationAttempt;
 import io.relaymem.simulator.cluster.RecallAttempt;

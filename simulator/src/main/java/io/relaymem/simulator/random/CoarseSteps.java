@@ -1,9 +1,9 @@
 package io.relaymem.simulator.random;
 
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
-import io.relaymem.consensus.view.DiskStatus;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;

@@ -1,9 +1,9 @@
 package io.relaymem.simulator.random;
 
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.MigrationAttempt;
 import io.relaymem.simulator.cluster.SimulatedCluster;

@@ -1,8 +1,8 @@
 package io.relaymem.simulator.random;
 
-import io.relaymem.consensus.config.ReplicaConfig;
+import io.relaymem.api.cluster.ClusterLimits;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.state.Quorum;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.NodeDisk;
 import io.relaymem.simulator.cluster.SimulatedCluster;
@@ -30,7 +30,7 @@ final class DiskFaultBound implements ClusterObserver {
 
     DiskFaultBound(SimulatedCluster cluster) {
         this.cluster = cluster;
-        this.durableStatuses = new DiskStatus[ReplicaConfig.MAX_NODE_COUNT + 1];
+        this.durableStatuses = new DiskStatus[ClusterLimits.MAX_NODE_COUNT + 1];
         this.hasOldDisk = new boolean[durableStatuses.length];
         this.isRecovering = new boolean[durableStatuses.length];
         this.oldCopyGenerations = new long[durableStatuses.length];

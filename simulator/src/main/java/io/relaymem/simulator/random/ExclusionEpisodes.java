@@ -1,9 +1,9 @@
 package io.relaymem.simulator.random;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Exclusion;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.SimulatedCluster;

@@ -1,8 +1,8 @@
 package io.relaymem.simulator.random;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
 import io.relaymem.simulator.cluster.AppliedEntry;
 import io.relaymem.simulator.cluster.ClusterObserver;

@@ -1,7 +1,7 @@
 package io.relaymem.simulator.random;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.Layer;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.SimulatedCluster;

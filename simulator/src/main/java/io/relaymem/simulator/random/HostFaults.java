@@ -1,6 +1,6 @@
 package io.relaymem.simulator.random;
 
-import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.simulator.cluster.NodeDisk;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;

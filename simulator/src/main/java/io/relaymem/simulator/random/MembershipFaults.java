@@ -1,7 +1,7 @@
 package io.relaymem.simulator.random;
 
+import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.consensus.config.Generations;
-import io.relaymem.consensus.config.ReplicaConfig;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.MembershipChange;
@@ -68,12 +68,12 @@ final class MembershipFaults implements ClusterObserver {
             faults.saveDiskImage(node);
         }
         Membership latest = node.getState().getMembership();
-        int nodeId = 1 + random.nextInt(Math.min(latest.highestId() + 1, ReplicaConfig.MAX_NODE_COUNT));
+        int nodeId = 1 + random.nextInt(Math.min(latest.highestId() + 1, ClusterLimits.MAX_NODE_COUNT));
         if (latest.isVoter(nodeId) && latest.countVoters() <= minVoterCount) {
             nodeId = Integer.numberOfTrailingZeros(~(latest.voterMask() | latest.learnerMask() | 1));
         }
         boolean isRemoval = latest.isMember(nodeId);
-        if (nodeId > ReplicaConfig.MAX_NODE_COUNT
+        if (nodeId > ClusterLimits.MAX_NODE_COUNT
                 || (!isRemoval && addressCount >= SimulatedCluster.MAX_ADDITION_COUNT - 1)) {
             return;
         }

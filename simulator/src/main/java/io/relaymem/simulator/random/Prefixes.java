@@ -1,9 +1,9 @@
 package io.relaymem.simulator.random;
 
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.RoundKind;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.event.SeededRandom;

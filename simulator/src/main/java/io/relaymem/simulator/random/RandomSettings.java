@@ -1,7 +1,7 @@
 package io.relaymem.simulator.random;
 
+import io.relaymem.api.cluster.SnapshotLimits;
 import io.relaymem.consensus.config.LogLimits;
-import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.engine.EngineOptions;

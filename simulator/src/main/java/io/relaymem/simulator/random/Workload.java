@@ -1,9 +1,9 @@
 package io.relaymem.simulator.random;
 
 import io.relaymem.api.WriteRequest;
-import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.request.WriteOutcome;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.simulator.cluster.SimulatedCluster;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.cluster.WriteAttempt;

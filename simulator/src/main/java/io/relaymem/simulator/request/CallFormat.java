@@ -2,8 +2,8 @@ package io.relaymem.simulator.request;
 
 import com.google.common.primitives.Ints;
 import io.relaymem.api.ErrorCode;
+import io.relaymem.config.NodeAddress;
 import io.relaymem.engine.MemoryView;
-import io.relaymem.server.config.NodeAddress;
 import io.relaymem.server.reply.ReplyBuffer;
 import io.relaymem.server.reply.ReplyFormat;
 import io.relaymem.simulator.model.Memory;

@@ -1,14 +1,14 @@
 package io.relaymem.simulator.script;
 
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.request.MigrationOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.time.ClusterClock;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.Membership;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.simulator.cluster.Attempt;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.MigrationAttempt;

@@ -3,8 +3,8 @@ package io.relaymem.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.port.HardState;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.RecoveryDiagnosis;

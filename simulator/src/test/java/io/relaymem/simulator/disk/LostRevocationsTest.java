@@ -3,10 +3,10 @@ package io.relaymem.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.port.SnapshotDescriptor;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.server.security.ClientIdentity;
 import io.relaymem.server.security.NodeRestorer;
 import io.relaymem.server.security.RevocationFile;

@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.SnapshotLimits;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.config.LogLimits;
 import io.relaymem.consensus.config.ReplicaConfig;
-import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.port.Clock;
 import io.relaymem.consensus.port.ClockAnchorStore;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.consensus.request.WriteSubmission;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.WriteCodec;
 import io.relaymem.server.core.ApplyThreads;

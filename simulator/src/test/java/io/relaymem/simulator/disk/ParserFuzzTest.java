@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.Operation;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.ChunkPool;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.EntryFormat;
@@ -14,7 +15,6 @@ import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.recovery.RecoveredState;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.EngineRestore;
 import io.relaymem.engine.EngineSnapshot;

@@ -3,7 +3,7 @@ package io.relaymem.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.relaymem.consensus.view.DiskStatus;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.StorageException;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package io.relaymem.simulator.disk;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
@@ -7,7 +8,6 @@ import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.port.WalRecordSink;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.RecoveryTarget;
 import io.relaymem.storage.StorageConfig;

@@ -3,9 +3,9 @@ package io.relaymem.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.port.HardState;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.ClusterParameters;
 import io.relaymem.storage.DataDirectory;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.port.HardState;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.NodeStorage;
 import io.relaymem.storage.StorageConfig;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package io.relaymem.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
@@ -11,7 +12,6 @@ import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.DigestVerdict;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.WriteAheadLog;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.DataDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -3,14 +3,14 @@ package io.relaymem.simulator.scenario;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.MaintenanceOutcome;
 import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.DiskStatus;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.network.MessageFilter;

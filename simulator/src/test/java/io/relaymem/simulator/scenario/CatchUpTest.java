@@ -6,8 +6,8 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
+import io.relaymem.api.cluster.SnapshotLimits;
 import io.relaymem.consensus.config.LogLimits;
-import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener.Event;

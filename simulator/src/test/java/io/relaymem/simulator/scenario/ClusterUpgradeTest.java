@@ -5,10 +5,10 @@ import static io.relaymem.consensus.log.Layer.RAFT;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryFormat;
 import io.relaymem.consensus.request.MaintenanceOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.disk.DiskImage;

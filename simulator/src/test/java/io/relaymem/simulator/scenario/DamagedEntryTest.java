@@ -5,6 +5,7 @@ import static io.relaymem.consensus.log.Layer.RAFT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.DamagedEntryException;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryBatch;
@@ -13,7 +14,6 @@ import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;

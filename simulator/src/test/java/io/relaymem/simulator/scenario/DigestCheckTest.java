@@ -3,14 +3,14 @@ package io.relaymem.simulator.scenario;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.SnapshotLimits;
 import io.relaymem.consensus.config.Generation;
-import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.MigrationOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReplacementRequest;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.MigrationAttempt;

@@ -4,11 +4,11 @@ import static io.relaymem.consensus.log.Layer.RAFT;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.MembershipChange;
 import io.relaymem.consensus.message.Message;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.disk.DiskImage;

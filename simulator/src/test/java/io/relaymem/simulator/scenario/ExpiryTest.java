@@ -9,10 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.api.filter.Filter;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.WriteOutcome;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.WriteStatus;
 import io.relaymem.simulator.cluster.ClusterSettings;

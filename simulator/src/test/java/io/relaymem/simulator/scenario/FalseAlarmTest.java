@@ -5,10 +5,10 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.SimulatedNode;

@@ -4,9 +4,9 @@ import static io.relaymem.consensus.log.Layer.LEGACY;
 import static io.relaymem.consensus.log.Layer.RAFT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import org.junit.jupiter.api.Test;

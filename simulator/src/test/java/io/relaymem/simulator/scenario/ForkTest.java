@@ -5,13 +5,13 @@ import static io.relaymem.consensus.log.Layer.RAFT;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.log.LeaderHistory;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener;
-import io.relaymem.consensus.request.MigrationStep;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.RecallAttempt;

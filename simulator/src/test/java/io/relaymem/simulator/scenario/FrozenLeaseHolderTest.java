@@ -2,10 +2,10 @@ package io.relaymem.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.Layer;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.RecallAttempt;

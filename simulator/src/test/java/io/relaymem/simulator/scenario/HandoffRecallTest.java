@@ -3,7 +3,7 @@ package io.relaymem.simulator.scenario;
 import static io.relaymem.consensus.log.Layer.RAFT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.consensus.view.Phase;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.simulator.network.Interceptor;
 import java.util.List;
 import org.junit.jupiter.api.Test;

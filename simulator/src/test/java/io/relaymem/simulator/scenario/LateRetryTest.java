@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteRequest;
-import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.request.WriteOutcome;
 import io.relaymem.engine.EngineOptions;
 import io.relaymem.engine.WriteStatus;

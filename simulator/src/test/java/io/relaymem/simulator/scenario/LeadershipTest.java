@@ -7,11 +7,11 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Envelope;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.RoundKind;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.ReplicaProgress;
 import io.relaymem.simulator.cluster.CrashKind;

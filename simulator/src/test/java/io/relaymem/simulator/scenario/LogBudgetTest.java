@@ -3,7 +3,7 @@ package io.relaymem.simulator.scenario;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.consensus.config.SnapshotLimits;
+import io.relaymem.api.cluster.SnapshotLimits;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;

@@ -2,9 +2,9 @@ package io.relaymem.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.request.CompactionOutcome;
-import io.relaymem.consensus.view.DiskStatus;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.simulator.disk.DiskImage;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -6,13 +6,13 @@ import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Owner;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.MaintenanceOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.view.ClusterView;
-import io.relaymem.consensus.view.Owner;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.network.MessageFilter;
 import io.relaymem.simulator.script.Script;

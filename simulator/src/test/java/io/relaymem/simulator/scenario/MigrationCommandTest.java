@@ -2,9 +2,9 @@ package io.relaymem.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.request.MigrationOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.cluster.MigrationAttempt;
 import io.relaymem.simulator.event.EventQueue;
 import org.junit.jupiter.api.Test;

@@ -6,10 +6,10 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.message.Message;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.server.probe.NodeReports;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.ProbingClient;

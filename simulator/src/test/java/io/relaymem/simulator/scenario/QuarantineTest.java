@@ -4,8 +4,8 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.cluster.SnapshotLimits;
 import io.relaymem.consensus.Replica;
-import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.log.Entry;
 import io.relaymem.consensus.log.EntryLog;
 import io.relaymem.consensus.log.Layer;

@@ -6,13 +6,13 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.config.Generation;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.MaintenanceOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.ReplacementRequest;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.RecallAttempt;
 import io.relaymem.simulator.cluster.WriteAttempt;

@@ -6,12 +6,12 @@ import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.RecallRequest;
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.numbering.IndexJump;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.AppliedEntry;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.ProbingClient;

@@ -3,15 +3,15 @@ package io.relaymem.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.Replica;
 import io.relaymem.consensus.log.EntryType;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.consensus.numbering.RestoreJumps;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.request.Refusal;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.engine.WriteStatus;
 import io.relaymem.simulator.cluster.AppliedEntry;
 import io.relaymem.simulator.cluster.CrashKind;

@@ -4,14 +4,14 @@ import static io.relaymem.consensus.log.Layer.LEGACY;
 import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 
-import io.relaymem.consensus.config.SnapshotLimits;
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.SnapshotLimits;
 import io.relaymem.consensus.config.Timeouts;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.message.RoundKind;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.consensus.state.ReplicaState;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterSettings;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.SimulatedNode;

@@ -5,9 +5,9 @@ import static io.relaymem.consensus.log.Layer.RAFT;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.consensus.message.RoundKind;
-import io.relaymem.consensus.request.MigrationStep;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.simulator.cluster.CrashKind;
 import io.relaymem.simulator.cluster.WriteAttempt;
 import io.relaymem.simulator.network.Interceptor;

@@ -2,10 +2,10 @@ package io.relaymem.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.request.MaintenanceOutcome;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.simulator.network.Interceptor;
 import io.relaymem.simulator.network.MessageFilter;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.WriteRequest;
-import io.relaymem.consensus.config.SnapshotLimits;
+import io.relaymem.api.cluster.SnapshotLimits;
 import io.relaymem.consensus.log.Layer;
 import io.relaymem.consensus.numbering.IndexJump;
 import io.relaymem.consensus.request.WriteOutcome;

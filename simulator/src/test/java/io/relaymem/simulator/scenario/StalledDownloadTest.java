@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.api.cluster.DiskStatus;
+import io.relaymem.api.cluster.SnapshotLimits;
 import io.relaymem.consensus.config.LogLimits;
-import io.relaymem.consensus.config.SnapshotLimits;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.ReplicaListener.Event;
 import io.relaymem.consensus.request.CompactionOutcome;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.simulator.cluster.ClusterObserver;
 import io.relaymem.simulator.cluster.SimulatedNode;
 import io.relaymem.simulator.model.Requests;

@@ -1,5 +1,6 @@
 package io.relaymem.storage.wal;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.config.DiskGenerations;
 import io.relaymem.consensus.config.Generations;
 import io.relaymem.consensus.log.EntryBatch;
@@ -8,7 +9,6 @@ import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.DigestVerdict;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.WalRecordSink;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.consensus.view.NodeVersions;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

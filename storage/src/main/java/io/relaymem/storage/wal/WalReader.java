@@ -1,12 +1,12 @@
 package io.relaymem.storage.wal;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.log.DamagedEntryException;
 import io.relaymem.consensus.log.EntryBatch;
 import io.relaymem.consensus.log.Position;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.WalRecordSink;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.DataDirectory;
 import io.relaymem.storage.MetadataCodec;
 import io.relaymem.storage.StorageConfig;

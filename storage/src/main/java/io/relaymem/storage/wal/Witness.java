@@ -1,7 +1,7 @@
 package io.relaymem.storage.wal;
 
+import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.port.HardState;
-import io.relaymem.consensus.view.DiskStatus;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.MetadataCodec;
 import io.relaymem.storage.StorageConfig;

@@ -1,5 +1,7 @@
 package io.relaymem.verification.chaos;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.ClusterNode;
 import io.relaymem.bench.check.CheckResult;
 import io.relaymem.bench.data.Dataset;
 import io.relaymem.bench.load.LoadGenerator;
@@ -7,8 +9,6 @@ import io.relaymem.bench.load.Traffic;
 import io.relaymem.bench.measure.Measurements;
 import io.relaymem.bench.relaymem.EndpointTarget;
 import io.relaymem.bench.workload.Workloads;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.ClusterNode;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.verification.BackgroundTask;
 import io.relaymem.verification.history.ActionResult;

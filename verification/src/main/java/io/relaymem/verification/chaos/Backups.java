@@ -1,11 +1,11 @@
 package io.relaymem.verification.chaos;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.ClusterOptions;
-import io.relaymem.cluster.ClusterRestorer;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.StorageClient;
+import io.relaymem.cluster.backup.ClusterRestorer;
+import io.relaymem.cluster.backup.StorageClient;
 import io.relaymem.storage.snapshot.BackupFile;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.history.ActionResult;

@@ -1,15 +1,15 @@
 package io.relaymem.verification.chaos;
 
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.api.Credentials;
-import io.relaymem.cluster.ClusterNode;
-import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.LocalFleet;
 import io.relaymem.cluster.fleet.ClusterAdmin;
 import io.relaymem.cluster.zone.LocalZones;
-import io.relaymem.consensus.view.Phase;
-import io.relaymem.server.config.FleetMap;
-import io.relaymem.server.config.FleetNode;
+import io.relaymem.config.FleetMap;
+import io.relaymem.config.FleetNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,13 +1,13 @@
 package io.relaymem.verification.chaos;
 
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.bench.delay.DelayedNetwork;
+import io.relaymem.bench.delay.RoundTripOption;
 import io.relaymem.bench.relaymem.ExternalBuild;
-import io.relaymem.cluster.ClusterOptions;
-import io.relaymem.cluster.CpuSet;
 import io.relaymem.cluster.FreePorts;
-import io.relaymem.cluster.LaunchOptions;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.delay.DelayedNetwork;
-import io.relaymem.cluster.delay.RoundTripOption;
+import io.relaymem.cluster.process.CpuSet;
+import io.relaymem.cluster.process.LaunchOptions;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.OutputOptions;
 import io.relaymem.verification.ProgressPrinter;

@@ -1,8 +1,8 @@
 package io.relaymem.verification.chaos;
 
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.BackgroundTask;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.FaultInjector;

@@ -1,9 +1,9 @@
 package io.relaymem.verification.chaos;
 
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.cluster.fault.NodeDisk;
-import io.relaymem.cluster.support.Polling;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.history.EventKind;
 import java.util.List;

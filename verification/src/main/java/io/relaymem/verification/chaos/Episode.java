@@ -1,6 +1,6 @@
 package io.relaymem.verification.chaos;
 
-import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.api.cluster.MigrationStep;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,8 @@
 package io.relaymem.verification.chaos;
 
+import io.relaymem.bench.delay.DelayedNetwork;
+import io.relaymem.bench.delay.RoundTripOption;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.delay.DelayedNetwork;
-import io.relaymem.cluster.delay.RoundTripOption;
-import io.relaymem.cluster.fault.PacketFilter;
 import io.relaymem.verification.OutputOptions;
 import io.relaymem.verification.ProgressPrinter;
 import io.relaymem.verification.RunResult;

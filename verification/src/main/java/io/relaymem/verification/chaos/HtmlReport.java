@@ -1,7 +1,7 @@
 package io.relaymem.verification.chaos;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.relaymem.cluster.support.JsonFiles;
+import io.relaymem.admin.support.JsonFiles;
 import io.relaymem.verification.RunResult;
 import io.relaymem.verification.check.Promise;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.relaymem.verification.chaos;
 
 import com.google.common.base.Stopwatch;
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.delay.DelayedNetwork;
-import io.relaymem.cluster.support.Polling;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.support.Polling;
+import io.relaymem.bench.delay.DelayedNetwork;
 import io.relaymem.verification.history.ActionResult;
 import io.relaymem.verification.history.HistoryClock;
 import java.io.IOException;

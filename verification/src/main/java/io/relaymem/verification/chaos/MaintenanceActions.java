@@ -1,13 +1,13 @@
 package io.relaymem.verification.chaos;
 
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.NodeStatus;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.api.RequestIds;
-import io.relaymem.cluster.ClusterException;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.cluster.MachineReplacement;
-import io.relaymem.cluster.admin.NodeStatus;
-import io.relaymem.cluster.admin.StorageClient;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.server.config.NodeAddress;
+import io.relaymem.cluster.backup.StorageClient;
+import io.relaymem.config.NodeAddress;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.FaultInjector;
 import io.relaymem.verification.FileSearch;

@@ -1,7 +1,7 @@
 package io.relaymem.verification.chaos;
 
+import io.relaymem.admin.NodeStatus;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.admin.NodeStatus;
 import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.FaultInjector;

@@ -1,6 +1,6 @@
 package io.relaymem.verification.demo;
 
-import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.verification.OutputOptions;
 import io.relaymem.verification.ProgressPrinter;

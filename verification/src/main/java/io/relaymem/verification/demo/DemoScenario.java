@@ -1,9 +1,9 @@
 package io.relaymem.verification.demo;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.request.MigrationStep;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.FaultInjector;
 import io.relaymem.verification.HandoffTiming;

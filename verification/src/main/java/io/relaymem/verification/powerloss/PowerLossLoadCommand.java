@@ -1,9 +1,9 @@
 package io.relaymem.verification.powerloss;
 
+import io.relaymem.admin.support.Polling;
+import io.relaymem.api.cluster.MigrationStep;
+import io.relaymem.api.cluster.Phase;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.support.Polling;
-import io.relaymem.consensus.request.MigrationStep;
-import io.relaymem.consensus.view.Phase;
 import io.relaymem.verification.BackgroundTask;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.HandoffTiming;

@@ -1,7 +1,7 @@
 package io.relaymem.verification.powerloss;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.ClusterOptions;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
 import io.relaymem.verification.CheckedRun;

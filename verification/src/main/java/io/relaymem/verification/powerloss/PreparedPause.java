@@ -1,7 +1,7 @@
 package io.relaymem.verification.powerloss;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.ClusterNode;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.ClusterNode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;

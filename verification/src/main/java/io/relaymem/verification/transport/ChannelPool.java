@@ -1,6 +1,6 @@
 package io.relaymem.verification.transport;
 
-import io.relaymem.cluster.ClusterNode;
+import io.relaymem.admin.local.ClusterNode;
 import io.relaymem.verification.history.HistoryWriter;
 import io.relaymem.verification.history.Protocol;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.relaymem.verification.transport;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.relaymem.cluster.ClusterNode;
+import io.relaymem.admin.local.ClusterNode;
 import io.relaymem.verification.history.Attempt;
 import io.relaymem.verification.history.Call;
 import io.relaymem.verification.history.HistoryClock;

@@ -1,6 +1,6 @@
 package io.relaymem.verification.transport;
 
-import io.relaymem.cluster.ClusterNode;
+import io.relaymem.admin.local.ClusterNode;
 import io.relaymem.verification.history.Call;
 import io.relaymem.verification.history.Contents;
 import io.relaymem.verification.history.FailureCode;

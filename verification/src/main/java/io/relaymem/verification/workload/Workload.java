@@ -1,8 +1,8 @@
 package io.relaymem.verification.workload;
 
-import io.relaymem.cluster.ClusterException;
-import io.relaymem.cluster.ClusterNode;
-import io.relaymem.cluster.support.Polling;
+import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.verification.history.Call;
 import io.relaymem.verification.history.HistoryWriter;
 import io.relaymem.verification.history.Protocol;

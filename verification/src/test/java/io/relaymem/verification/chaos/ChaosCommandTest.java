@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.relaymem.consensus.request.MigrationStep;
+import io.relaymem.api.cluster.MigrationStep;
 import io.relaymem.verification.CommandRunner;
 import io.relaymem.verification.RunResult;
 import io.relaymem.verification.check.CheckHistoryCommand;

@@ -2,10 +2,10 @@ package io.relaymem.verification.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.cluster.ClusterOptions;
+import io.relaymem.admin.local.ClusterOptions;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.cluster.FreePorts;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.cluster.support.Polling;
 import io.relaymem.verification.CheckedRun;
 import io.relaymem.verification.FaultInjector;
 import io.relaymem.verification.check.CheckReport;

@@ -2,8 +2,8 @@ package io.relaymem.verification.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.cluster.ClusterNode;
-import io.relaymem.cluster.support.Polling;
+import io.relaymem.admin.local.ClusterNode;
+import io.relaymem.admin.support.Polling;
 import io.relaymem.verification.history.Attempt;
 import io.relaymem.verification.history.HistoryClock;
 import io.relaymem.verification.history.HistoryFormat;

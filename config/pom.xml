@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.relaymem</groupId>
+    <artifactId>relaymem</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>relaymem-config</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.relaymem</groupId>
+      <artifactId>relaymem-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-common</artifactId>
+    </dependency>
+  </dependencies>
+</project>
