@@ -5,7 +5,7 @@
   test: scenario.PagingTest#pagesOnDifferentNodesReturnEachRewrittenMemoryOnce
   edits:
     - in: engine.Transaction
-      from: "keepsVersionHistory(memory) ? memory.storedRecord : NULL"
+      from: "CommandRules.keepsVersionHistory(command.version(), memory.wasDeleted) ? memory.storedRecord : NULL"
       to: "NULL"
 
 - name: cursor_without_start_index

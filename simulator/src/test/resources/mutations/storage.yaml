@@ -34,7 +34,7 @@
   rule: Without stored parameters, the replayed vectors must have the configured dimension
   test: disk.NodeCoreRestartTest#changedDimensionStopsANodeOfAnEarlierReleaseThatHasNoSnapshot
   edits:
-    - in: storage.Recovery
+    - in: storage.compat.UnparameterizedWal
       from: "target.requireMatchingDimension();"
       to: ""
 
@@ -66,6 +66,6 @@
   rule: An earlier release's WAL without entries needs the snapshot that replaced them
   test: disk.NodeCoreRestartTest#emptyWalOfAnEarlierReleaseBesideASnapshotPartIsStale
   edits:
-    - in: storage.Recovery
+    - in: storage.compat.UnparameterizedWal
       from: "hadSnapshot && !target.hasLegacyEntries()"
       to: "false"

@@ -1,11 +1,12 @@
 package io.relaymem.engine;
 
 import io.relaymem.api.HashSlots;
+import io.relaymem.engine.compat.CommandRules;
+import io.relaymem.engine.compat.SlotlessExpiry;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.move.EntryPosition;
-import io.relaymem.engine.store.EarliestRecords;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.MemoryRecord;
 import io.relaymem.engine.store.MemoryStore;
@@ -89,7 +90,7 @@ final class EntryDispatcher {
             return;
         }
         boolean isNewSecond = timestampMs / 1_000 != state.getLastTimestampMs() / 1_000;
-        if (Command.readVersion(command) == Command.VERSION_2) {
+        if (CommandRules.usesVersion2Ids(Command.readVersion(command))) {
             lastVersion2Index = submittedIndex;
         } else if (isNewSecond || submittedIndex % ApplyTask.Sweep.INTERVAL == 0) {
             addSweeps(timestampMs, Command.readVersion(command));
@@ -165,8 +166,7 @@ final class EntryDispatcher {
         var _ = partitions.runExclusively(() -> {
             state.getStores()
                     .forEach(memories -> memories.getNamespaces().getChanges().setChangeIndex(submittedIndex));
-            EarliestRecords.deleteRecords(
-                    state, timestampMs, state.getSettings().maxExpiriesPerEntry());
+            SlotlessExpiry.deleteRecords(state, timestampMs, state.getSettings().maxExpiriesPerEntry());
             progress.publishIndex(submittedIndex);
             state.getStores().forEach(MemoryStore::publishChanges);
             state.getStores().forEach(MemoryStore::signalGarbage);
@@ -196,7 +196,7 @@ final class EntryDispatcher {
     /** No task is pending. */
     void setSettings(Settings settings) {
         state.setSettings(settings);
-        progress.setCanVersion2IdsShrink(state.getRequestIds().canVersion2IdsShrink(settings));
+        progress.setCanVersion2IdsShrink(state.getRequestIds().getVersion2Ids().canShrink(settings));
     }
 
     /** Lets the submitted tasks run, delivers the results of the finished ones, and advances the applied index. */

@@ -288,7 +288,7 @@ final class PartitionApplier {
             task.totalCheck.finishWrite();
         }
         if (task.isSerial) {
-            progress.setCanVersion2IdsShrink(requestIds.canVersion2IdsShrink(state.getSettings()));
+            progress.setCanVersion2IdsShrink(requestIds.getVersion2Ids().canShrink(state.getSettings()));
         }
         raiseChangeIndex(task);
         return isFinished;

@@ -4,6 +4,7 @@ import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import io.relaymem.api.Limits;
 import io.relaymem.api.MemoryTimes;
+import io.relaymem.engine.compat.CommandRules;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.MemoryBody;
 import io.relaymem.engine.format.Mutation;
@@ -331,10 +332,6 @@ final class Transaction {
                 Overhead.computeExcess(addedBytes, addedCount, addedExpiringCount, addedTagCount, addedNamespaceCount));
     }
 
-    private boolean keepsVersionHistory(StagedMemory memory) {
-        return command.version() == Command.VERSION_3 || (command.version() > Command.VERSION_3 && !memory.wasDeleted);
-    }
-
     void storeChanges() {
         for (int i = 0; i < stagedCount; i++) {
             StagedMemory memory = staged[i];
@@ -348,7 +345,9 @@ final class Transaction {
                         mergedBody,
                         index,
                         memory.version,
-                        keepsVersionHistory(memory) ? memory.storedRecord : NULL,
+                        CommandRules.keepsVersionHistory(command.version(), memory.wasDeleted)
+                                ? memory.storedRecord
+                                : NULL,
                         memory.createdAtMs,
                         memory.updatedAtMs,
                         memory.expiresAtMs);

@@ -1,5 +1,6 @@
 package io.relaymem.engine;
 
+import io.relaymem.engine.compat.CommandRules;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Mutation;
 import io.relaymem.engine.offheap.Prefetcher;
@@ -171,7 +172,7 @@ final class WriteTask extends ApplyTask {
         Command command = prepared.getCommand();
         int fingerprintBytes = state.getFingerprintBytes(command);
         if (transaction == null) {
-            if (command.version() != Command.VERSION_2) {
+            if (CommandRules.expiresNamespace(command.version())) {
                 memories.getExpirer().expireNamespace(prepared, timestampMs);
             }
             ApplyResult earlyResult = isRequestIdChecked ? result : checkRequestId(state, command);
@@ -218,13 +219,13 @@ final class WriteTask extends ApplyTask {
         RequestIdTable requestIds = state.getRequestIds();
         EvictionPolicy policy = state.createEvictionPolicy(command.version(), timestampMs);
         FirstResult first = requestIds.findResult(command);
-        if (command.version() != Command.VERSION_2) {
+        if (!CommandRules.usesVersion2Ids(command.version())) {
             requestIds.evictResults(command, policy);
             if (isSerial) {
-                requestIds.displaceVersion2Results(policy);
+                requestIds.getVersion2Ids().displaceResults(policy);
             }
         } else if (first == null) {
-            requestIds.evictVersion2Results(policy);
+            requestIds.getVersion2Ids().evictToWatermark(policy);
         }
         if (first != null) {
             return first.hasSameContent()

@@ -13,8 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.engine.compat.CommandRules;
 import io.relaymem.engine.format.Buffers;
-import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -103,7 +103,7 @@ final class FingerprintTest {
         applyForgets("r", MAX_MEMORY_BYTES / Long.BYTES);
         Operation remember = createRemember("m", "x".repeat(MAX_MEMORY_BYTES - 100), null);
         byte[] releasedCommand = WriteCodec.encode(createWrite("n", driver.createUuid7(driver.log.nowMs), remember));
-        releasedCommand[0] = Command.VERSION_3;
+        releasedCommand[0] = CommandRules.VERSION_3;
 
         assertThat(driver.log.applyCommand(releasedCommand).status()).isEqualTo(MEMORY_FULL.getCode());
         assertThat(driver.applyWrite("other", remember)).isEqualTo(MEMORY_FULL);

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.api.Operation;
 import io.relaymem.api.RecallRequest;
-import io.relaymem.engine.format.Command;
+import io.relaymem.engine.compat.CommandRules;
 import io.relaymem.engine.store.EngineState;
 import io.relaymem.engine.store.NamespaceTable;
 import java.util.ArrayList;
@@ -170,7 +170,7 @@ final class MassExpiryTest {
     }
 
     private static byte[] toReleased(byte[] command) {
-        command[0] = Command.VERSION_2;
+        command[0] = CommandRules.VERSION_2;
         return command;
     }
 

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
-import io.relaymem.engine.format.Command;
+import io.relaymem.engine.compat.CommandRules;
 import io.relaymem.engine.store.DroppedVersions;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -84,7 +84,7 @@ final class PagingTest {
         List<String> visitedIds = visitPages(1, id -> {
             byte[] command = WriteCodec.encode(
                     Requests.createWrite("n", "after " + id, createForget("m0"), createRemember("m0", "", null)));
-            command[0] = Command.VERSION_3;
+            command[0] = CommandRules.VERSION_3;
             driver.applyCommand(command);
         });
 

@@ -14,10 +14,10 @@ import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
 import io.relaymem.api.RequestIds;
 import io.relaymem.api.WriteRequest;
+import io.relaymem.engine.compat.CommandRules;
 import io.relaymem.engine.copy.ExportInterruptedException;
 import io.relaymem.engine.copy.ExportedChunk;
 import io.relaymem.engine.format.Buffers;
-import io.relaymem.engine.format.Command;
 import io.relaymem.engine.move.EntryPosition;
 import io.relaymem.engine.move.InheritedIndexes;
 import io.relaymem.engine.move.Move;
@@ -114,7 +114,7 @@ class SlotCopyTest {
             String requestId = i % 2 == 0 ? RequestIds.generateId(source.nowMs += 10, random) : "id-" + i;
             writes.add(createWrite("moving", requestId, createRemember("m" + i, "text", null)));
             byte[] command = WriteCodec.encode(writes.getLast());
-            command[0] = Command.VERSION_2;
+            command[0] = CommandRules.VERSION_2;
             source.applyCommand(command);
         }
         long nowMs = source.nowMs + 10 * RETENTION_MS;

@@ -8,7 +8,7 @@ import static io.relaymem.engine.WriteStatus.OK;
 import static io.relaymem.engine.WriteStatus.REQUEST_ID_EXPIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.relaymem.engine.format.Command;
+import io.relaymem.engine.compat.CommandRules;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -77,7 +77,7 @@ final class Version2RequestIdTest {
 
     private ApplyResult applyVersion2Forget(String requestId) {
         byte[] command = WriteCodec.encode(createWrite("n", requestId, FORGET));
-        command[0] = Command.VERSION_2;
+        command[0] = CommandRules.VERSION_2;
         return driver.log.applyCommand(command);
     }
 }

@@ -1,6 +1,7 @@
 package io.relaymem.storage;
 
 import io.relaymem.consensus.port.CompactionStore;
+import io.relaymem.storage.compat.MetadataConverter;
 import io.relaymem.storage.file.CorruptionException;
 import io.relaymem.storage.snapshot.FileSnapshotStore;
 import io.relaymem.storage.wal.WalEraser;
@@ -17,7 +18,15 @@ final class FileCompactionStore implements CompactionStore {
     private static final String MANIFEST = "compaction.manifest";
 
     /** The start of the last compaction, the age of the deletable files in quarantine, and an index that release 1da26b19 ignores. */
-    private record Times(long compactionMs, QuarantineAge quarantineAge, long erasedIndex) {}
+    private record Times(long compactionMs, QuarantineAge quarantineAge, long erasedIndex) {
+        static Times decode(ByteBuffer payload) {
+            ByteBuffer input = MetadataConverter.convertCompactionManifest(payload);
+            return new Times(
+                    input.getLong(),
+                    new QuarantineAge(input.getLong(), input.getLong(), input.getLong()),
+                    input.getLong());
+        }
+    }
 
     /** The age of the quarantined files at the last check, and the readings of the clocks at that check. */
     private record QuarantineAge(long wallClockMs, long uptimeMs, long ageMs) {
@@ -144,21 +153,10 @@ final class FileCompactionStore implements CompactionStore {
             return new Times(NO_TIME, QuarantineAge.NONE, 0);
         }
         try {
-            return directory.readManifest(
-                    MANIFEST,
-                    input -> new Times(
-                            input.getLong(), readQuarantineAge(input), input.hasRemaining() ? input.getLong() : 0));
+            return directory.readManifest(MANIFEST, Times::decode);
         } catch (CorruptionException damage) {
             LOG.warn("A compaction is due now, because {}", damage.getMessage());
             return new Times(0, QuarantineAge.NONE, 0);
         }
-    }
-
-    /** Earlier releases stored only a wall-clock time, which may be wrong, so their retention starts again. */
-    private static QuarantineAge readQuarantineAge(ByteBuffer input) {
-        long wallClockMs = input.getLong();
-        return input.hasRemaining()
-                ? new QuarantineAge(wallClockMs, input.getLong(), input.getLong())
-                : QuarantineAge.NONE;
     }
 }

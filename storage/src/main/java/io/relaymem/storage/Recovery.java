@@ -2,6 +2,7 @@ package io.relaymem.storage;
 
 import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.consensus.port.SnapshotDescriptor;
+import io.relaymem.storage.compat.UnparameterizedWal;
 import io.relaymem.storage.file.CorruptionException;
 import io.relaymem.storage.snapshot.FileSnapshotStore;
 import io.relaymem.storage.snapshot.SnapshotManifest;
@@ -91,22 +92,9 @@ final class Recovery {
         if (manifest != null) {
             snapshots.loadAtStart(manifest);
         } else if (!tail.hasParameters()) {
-            requireHistoryStart();
-            target.requireMatchingDimension();
+            UnparameterizedWal.verifyReplay(context.getDirectory(), target);
         }
         return tail;
-    }
-
-    /** The WAL of an earlier release does not record its base after an idle compaction or a restore. */
-    private void requireHistoryStart() throws IOException {
-        DataDirectory directory = context.getDirectory();
-        boolean hadSnapshot = !directory
-                        .listNumbers(DataDirectory.Series.SNAPSHOT_PART)
-                        .isEmpty()
-                || !directory.listNumbers(DataDirectory.Series.WAL_SEGMENT).contains(1L);
-        if (hadSnapshot && !target.hasLegacyEntries()) {
-            throw new CorruptionException("the snapshot is missing");
-        }
     }
 
     private void attachSnapshot(@Nullable SnapshotDescriptor snapshot) throws CorruptionException {

@@ -1,6 +1,7 @@
 package io.relaymem.engine.copy;
 
 import io.relaymem.api.HashSlots;
+import io.relaymem.engine.compat.Version2IdExport;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.move.IncomingMove;
 import io.relaymem.engine.move.MoveCommand;
@@ -10,7 +11,6 @@ import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.NamespaceImport;
 import io.relaymem.engine.store.RequestIdExport;
 import io.relaymem.engine.store.RequestIdImport;
-import io.relaymem.engine.store.Version2IdExport;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.List;

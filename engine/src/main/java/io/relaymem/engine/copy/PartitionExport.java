@@ -2,6 +2,7 @@ package io.relaymem.engine.copy;
 
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
+import io.relaymem.engine.compat.Version2IdExport;
 import io.relaymem.engine.copy.PendingChanges.Changes;
 import io.relaymem.engine.offheap.Prefetcher;
 import io.relaymem.engine.store.EngineState;
@@ -11,7 +12,6 @@ import io.relaymem.engine.store.MemoryStore;
 import io.relaymem.engine.store.Namespace;
 import io.relaymem.engine.store.RecordKey;
 import io.relaymem.engine.store.RequestIdExport;
-import io.relaymem.engine.store.Version2IdExport;
 import io.relaymem.engine.store.VersionIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;

@@ -1,6 +1,7 @@
 package io.relaymem.engine.format;
 
 import io.relaymem.api.HashSlots;
+import io.relaymem.engine.compat.CommandRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,12 +29,6 @@ public record Command(
         List<Mutation> mutations) {
     public static final int REQUEST_KEY_BYTES = 12;
     public static final long NO_REQUEST_TIME = -1;
-
-    /** The version that release 0.1.0 wrote. Replicas replay it from different indexes, so its rules never change. */
-    public static final byte VERSION_2 = 2;
-
-    /** The version that release c1a6d1b wrote. A memory that its batch deletes and creates again keeps its version history. */
-    public static final byte VERSION_3 = 3;
 
     /** The version that this build writes, and the highest that it applies. */
     public static final byte FORMAT_VERSION = 4;
@@ -87,7 +82,9 @@ public record Command(
 
     /** Like {@link #decode(UnsafeBuffer, int)}, for a caller that has the result of {@link #readSlot}. */
     public static @Nullable Command decode(UnsafeBuffer input, int slot, int dimension) {
-        if (input.capacity() < HEADER_BYTES || input.getByte(0) < VERSION_2 || input.getByte(0) > FORMAT_VERSION) {
+        if (input.capacity() < HEADER_BYTES
+                || input.getByte(0) < CommandRules.VERSION_2
+                || input.getByte(0) > FORMAT_VERSION) {
             return null;
         }
         int namespaceLength = input.getChar(NAMESPACE_LENGTH);
@@ -124,7 +121,7 @@ public record Command(
      * forget-all whole: that has no data, and a version 2 result recognizes it only by its mutation.
      */
     public static byte[] stripMutations(byte[] command) {
-        if (command.length < HEADER_BYTES || command[0] <= VERSION_3) {
+        if (command.length < HEADER_BYTES || !CommandRules.canBeStripped(command[0])) {
             return command;
         }
         int contentOffset = HEADER_BYTES + new UnsafeBuffer(command).getChar(NAMESPACE_LENGTH);
@@ -176,7 +173,7 @@ public record Command(
 
     /** Returns whether this is a result of {@link #stripMutations}, and so cannot be executed. */
     public boolean isStripped() {
-        return version > VERSION_3 && mutations.isEmpty();
+        return CommandRules.canBeStripped(version) && mutations.isEmpty();
     }
 
     /** Returns whether this is a forget-all, with or without a filter. */

@@ -2,8 +2,8 @@ package io.relaymem.engine.format;
 
 import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.api.vector.VectorType;
+import io.relaymem.engine.compat.SettingsVersion1;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +28,14 @@ public record Settings(
         long maxFingerprintCount) {
     public static final long UNLIMITED_RETENTION = Long.MAX_VALUE;
 
-    private static final int VERSION_1_BYTES = 1 + 2 * Long.BYTES + 2 * Integer.BYTES;
-    private static final int VERSION_2_BYTES = VERSION_1_BYTES + 2 * Long.BYTES;
+    /** 99 days at 350 writes per second, in 30 GB of disk. */
+    public static final long DEFAULT_MAX_FINGERPRINT_COUNT = 3_000_000_000L;
+
+    private static final int VERSION_2_BYTES = 1 + 4 * Long.BYTES + 2 * Integer.BYTES;
 
     private static final long UNCHANGED = -1;
-    private static final byte VERSION_1 = 1;
+
+    /** The format at cluster version 1. */
     private static final byte VERSION_2 = 2;
 
     /** Adds the cluster version, the vector type and the limit of fingerprints, and is written only if that version is above 1. */
@@ -59,8 +62,11 @@ public record Settings(
     }
 
     public static Settings decode(ByteBuffer input) {
+        if (SettingsVersion1.isFormatOf(input)) {
+            return SettingsVersion1.decode(input);
+        }
         byte version = input.get();
-        if (version < VERSION_1 || version > FORMAT_VERSION) {
+        if (version < VERSION_2 || version > FORMAT_VERSION) {
             throw new IllegalArgumentException(
                     "settings format version is " + version + ", expected 1 to " + FORMAT_VERSION);
         }
@@ -69,8 +75,8 @@ public record Settings(
                 input.getLong(),
                 input.getInt(),
                 input.getInt(),
-                version == VERSION_1 ? UNLIMITED_RETENTION : input.getLong(),
-                version == VERSION_1 ? 0 : input.getLong(),
+                input.getLong(),
+                input.getLong(),
                 version == FORMAT_VERSION ? input.get() : 1,
                 version == FORMAT_VERSION ? decodeVectorType(input.get()) : VectorType.FLOAT32,
                 version == FORMAT_VERSION ? input.getLong() : ClusterLimits.DEFAULT_MAX_FINGERPRINT_COUNT);
@@ -170,11 +176,11 @@ public record Settings(
 
     /**
      * Returns the settings after an entry with {@code payload}. The history's first entry sets them. After that, only the
-     * next revision does, so neither a new leader's start entry nor a delayed change has an effect. An entry of format
-     * version 1 always replaces them, as it did when it was written. Any entry can raise the cluster version.
+     * next revision does, so neither a new leader's start entry nor a delayed change has an effect. Any entry can
+     * raise the cluster version.
      */
     public Settings applyEntry(ByteBuffer payload, boolean isFirstEntry) {
-        boolean isUnconditional = isFirstEntry || payload.get(payload.position()) == VERSION_1;
+        boolean isUnconditional = isFirstEntry || SettingsVersion1.isFormatOf(payload);
         Settings proposed = decode(payload);
         return (isUnconditional ? proposed : applyChange(proposed))
                 .withClusterVersion(Math.max(clusterVersion, proposed.clusterVersion));
@@ -197,14 +203,8 @@ public record Settings(
                                 : proposed.maxFingerprintCount);
     }
 
-    /** Settings that format version 1 can express keep its hash, which the digests in its snapshots include. */
     public long computeHash() {
-        byte[] encoded = encode();
-        if (fingerprintRetentionMs == UNLIMITED_RETENTION && revision == 0 && clusterVersion == 1) {
-            encoded = Arrays.copyOf(encoded, VERSION_1_BYTES);
-            encoded[0] = VERSION_1;
-        }
-        return StableHash.HASHER.hashBytesToLong(encoded);
+        return StableHash.HASHER.hashBytesToLong(SettingsVersion1.encodeForHash(this));
     }
 
     private Settings createRevision(long newMaxMemoryBytes, long newFingerprintRetentionMs) {

@@ -5,6 +5,7 @@ import static io.relaymem.engine.offheap.NativeMemory.equalsBytes;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.RecallRequest;
 import io.relaymem.api.RequestException;
+import io.relaymem.engine.compat.ListCursorVersion1;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.store.MemoryRecord;
@@ -32,17 +33,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record ListCursor(
         boolean allowsDuplicates, long startIndex, long pageIndex, long maxPendingVersion, long version, byte[] id) {
-    /** The format of release 0.1.0, which has only {@code version} and {@code id}. */
-    private static final byte FORMAT_VERSION_1 = 1;
 
     /** The fields of {@link #FORMAT_VERSION}, for a list that allows duplicates. */
-    private static final byte FORMAT_VERSION_2 = 2;
+    private static final byte DUPLICATES_FORMAT_VERSION = 2;
 
     private static final byte FORMAT_VERSION = 3;
     private static final byte[] DUPLICATES_PREFIX =
             RecallRequest.DUPLICATES_CURSOR_PREFIX.getBytes(StandardCharsets.US_ASCII);
     private static final int FIXED_BYTES = 1 + 4 * Long.BYTES + Integer.BYTES;
-    private static final int VERSION_1_FIXED_BYTES = 1 + Long.BYTES + Integer.BYTES;
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
     /**
@@ -86,20 +84,19 @@ public record ListCursor(
             return null;
         }
         ByteBuffer input = Buffers.wrap(bytes);
-        if (bytes.length <= VERSION_1_FIXED_BYTES
+        if (bytes.length <= ListCursorVersion1.FIXED_BYTES
                 || input.getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes)) {
             return null;
         }
         byte formatVersion = input.get();
-        if (formatVersion == FORMAT_VERSION_1) {
-            long version = input.getLong();
-            byte[] id = Buffers.readArray(input, bytes.length - VERSION_1_FIXED_BYTES);
-            return new ListCursor(true, version, version, VersionHistory.ABSENT, version, id);
+        if (formatVersion == ListCursorVersion1.FORMAT_VERSION) {
+            return ListCursorVersion1.decode(input);
         }
-        return (formatVersion != FORMAT_VERSION && formatVersion != FORMAT_VERSION_2) || bytes.length <= FIXED_BYTES
+        return (formatVersion != FORMAT_VERSION && formatVersion != DUPLICATES_FORMAT_VERSION)
+                        || bytes.length <= FIXED_BYTES
                 ? null
                 : new ListCursor(
-                        hasPrefix || formatVersion == FORMAT_VERSION_2,
+                        hasPrefix || formatVersion == DUPLICATES_FORMAT_VERSION,
                         input.getLong(),
                         input.getLong(),
                         input.getLong(),
@@ -110,7 +107,7 @@ public record ListCursor(
     byte[] encode() {
         byte[] bytes = new byte[FIXED_BYTES + id.length];
         Buffers.wrap(bytes)
-                .put(allowsDuplicates ? FORMAT_VERSION_2 : FORMAT_VERSION)
+                .put(allowsDuplicates ? DUPLICATES_FORMAT_VERSION : FORMAT_VERSION)
                 .putLong(startIndex)
                 .putLong(pageIndex)
                 .putLong(maxPendingVersion)

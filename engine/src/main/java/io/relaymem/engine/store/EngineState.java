@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.relaymem.api.HashSlots;
 import io.relaymem.engine.approximate.ApproximateIndexes;
+import io.relaymem.engine.compat.CommandRules;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.format.StableHash;
@@ -134,10 +135,11 @@ public final class EngineState implements AutoCloseable {
 
     /**
      * Returns whether max-memory allows a change by {@code command}. One that frees space is allowed even above a lowered limit.
-     * Since command version 4, fingerprints count only for a write that adds one.
+     * Fingerprints count only for a write that adds one.
      */
     public boolean canAddBytes(Command command, long addedBytes, long addedExcess) {
-        boolean countsFingerprints = command.version() <= Command.VERSION_3 || getFingerprintBytes(command) > 0;
+        boolean countsFingerprints =
+                CommandRules.alwaysCountsFingerprints(command.version()) || getFingerprintBytes(command) > 0;
         long usedBytes = sumStores(MemoryStore::getLogicalBytes) + (countsFingerprints ? getFingerprintBytes() : 0);
         long overheadBytes = computeOverheadBytes(0);
         long growthBytes = addedBytes + computeOverheadBytes(addedExcess) - overheadBytes;

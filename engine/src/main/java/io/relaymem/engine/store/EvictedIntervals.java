@@ -13,7 +13,7 @@ import java.util.function.LongConsumer;
  * For each hash slot, a bounded number of time intervals that cover the times of its evicted UUIDv7 request ids. An
  * interval is its first and its last second, as unsigned 32-bit halves of a long. A slot's intervals are sorted and disjoint.
  */
-final class EvictedIntervals {
+public final class EvictedIntervals {
     private static final int MAX_INTERVALS_PER_SLOT = 8;
 
     /** In the year 2106. */
@@ -78,7 +78,7 @@ final class EvictedIntervals {
         }
     }
 
-    long getLatestSecond() {
+    public long getLatestSecond() {
         return latestSecond;
     }
 

@@ -2,7 +2,7 @@ package io.relaymem.engine.store;
 
 import static io.relaymem.engine.store.ResultLayout.MS_PER_SECOND;
 
-import io.relaymem.engine.format.Command;
+import io.relaymem.engine.compat.CommandRules;
 import io.relaymem.engine.format.Settings;
 
 /**
@@ -28,7 +28,7 @@ public record EvictionPolicy(
     private static final int MAX_DEFERRED_COUNT = 1 << 22;
 
     /** Returns how many results all partitions keep beyond their retention: a tenth of max-memory. */
-    long getResultCapacity() {
+    public long getResultCapacity() {
         return Math.min(
                 settings.maxMemoryBytes() / 10 / RequestIdTable.LOGICAL_RESULT_BYTES, settings.maxRequestIdCount() / 2);
     }
@@ -52,7 +52,7 @@ public record EvictionPolicy(
 
     /** Returns whether a result leaves although its partition has space, so that a finite retention frees its fingerprint. */
     boolean isEvictionForced(long writtenAtMs) {
-        return commandVersion > Command.VERSION_3 && isFingerprintRetentionOver(writtenAtMs);
+        return CommandRules.evictsExpiredIds(commandVersion) && isFingerprintRetentionOver(writtenAtMs);
     }
 
     boolean isFingerprintRetentionOver(long writtenAtMs) {

@@ -106,7 +106,7 @@ public final class Expirer {
         }
     }
 
-    SlotSchedule getSchedule() {
+    public SlotSchedule getSchedule() {
         return schedule;
     }
 }

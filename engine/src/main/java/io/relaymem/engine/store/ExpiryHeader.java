@@ -13,7 +13,7 @@ import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.Prefetcher;
 
 /** The off-heap layout of the fields that a {@link Namespace} has only while it stores a record with an expiry time. */
-final class ExpiryHeader {
+public final class ExpiryHeader {
     private static final int FIRST_EXPIRY = 0;
     private static final int NAMESPACE_EXPIRY = FIRST_EXPIRY + Long.BYTES;
     private static final int TREE = NAMESPACE_EXPIRY + Long.BYTES;
@@ -38,7 +38,7 @@ final class ExpiryHeader {
     }
 
     /** Returns the namespace's own {@link ExpiryTree}. Its items are the stored records with an expiry time, expired or not. */
-    static long getTree(long header) {
+    public static long getTree(long header) {
         return getLong(header + TREE);
     }
 

@@ -28,7 +28,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * <i>reference</i> that holds the node's address, size and kind, and so locates all its cache lines. The empty tree is null.
  * Each change returns the new reference.
  */
-final class ExpiryTree {
+public final class ExpiryTree {
     private static final int MAX_ENTRY_COUNT = 32;
 
     private static final int COUNT_SHIFT = 48;
@@ -55,7 +55,7 @@ final class ExpiryTree {
     private final Allocator allocator;
 
     /** Receives an entry, and returns whether the traversal continues. It must not change the tree. */
-    interface Visitor {
+    public interface Visitor {
         boolean visitEntry(long timeMs, long item, Totals totals);
     }
 
@@ -115,7 +115,7 @@ final class ExpiryTree {
     }
 
     /** Passes the entries above {@code timeMs} to {@code visitor}, in order. Returns false if that ended the traversal. */
-    static boolean visitEntriesAfter(long tree, long timeMs, Visitor visitor) {
+    public static boolean visitEntriesAfter(long tree, long timeMs, Visitor visitor) {
         int count = countEntriesThrough(tree, timeMs);
         for (int index = isBranch(tree) ? count - 1 : count; index < getEntryCount(tree); index++) {
             long entry = getEntry(tree, index);

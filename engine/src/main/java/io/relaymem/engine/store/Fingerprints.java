@@ -18,8 +18,8 @@ import java.nio.ByteBuffer;
  *
  * <p>From cluster version 2 on, those with a slot go to the {@link FingerprintArchive} instead, and the earlier ones follow.
  */
-final class Fingerprints {
-    static final int BYTES = Long.BYTES;
+public final class Fingerprints {
+    public static final int BYTES = Long.BYTES;
 
     private final IndexedLog log;
     private final FingerprintArchive archive;

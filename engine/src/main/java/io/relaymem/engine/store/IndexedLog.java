@@ -80,12 +80,12 @@ public final class IndexedLog {
         return digest.createCheck(writtenOffset);
     }
 
-    long getEntryCount() {
+    public long getEntryCount() {
         return entryCount;
     }
 
     /** Returns the sum of the entries' hashes. */
-    long getDigest() {
+    public long getDigest() {
         return digest.getSum();
     }
 

@@ -355,7 +355,7 @@ public final class MemoryRecord {
     }
 
     /** Returns the namespace whose indexes refer to the record, or null if only pins do. */
-    static long getNamespace(long record) {
+    public static long getNamespace(long record) {
         return getUnsigned48(record + NAMESPACE);
     }
 

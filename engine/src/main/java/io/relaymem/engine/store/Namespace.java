@@ -156,7 +156,7 @@ public final class Namespace {
     }
 
     /** Returns the {@link ExpiryHeader}, or null if no record has an expiry time. */
-    static long getExpiryHeader(long namespace) {
+    public static long getExpiryHeader(long namespace) {
         return getLong(namespace + EXPIRY_HEADER);
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A serial task of another partition can evict ids while this partition's writer frees garbage. Both hold the monitor.
  */
-final class RequestIdPartition {
+public final class RequestIdPartition {
     /** A finite retention frees 512 bytes for each write, so that a full cluster soon accepts writes again. */
     private static final int FINGERPRINTS_PER_EVICTION = 32;
 
@@ -43,7 +43,7 @@ final class RequestIdPartition {
     /** Snapshots and digests hold only the sum over all partitions, so this is a change since the state was loaded. */
     private long fingerprintCount;
 
-    RequestIdPartition(Allocator allocator, long hashSeed, ResultLayout layout) {
+    public RequestIdPartition(Allocator allocator, long hashSeed, ResultLayout layout) {
         this.layout = layout;
         results = new IndexedLog(allocator, hashSeed, Command.REQUEST_KEY_BYTES, ResultLayout.ENTRY_BYTES);
         evictedUuids = new EvictedUuids(allocator, hashSeed, layout);
@@ -93,7 +93,7 @@ final class RequestIdPartition {
         return fingerprints.getArchive();
     }
 
-    IndexedLog getResults() {
+    public IndexedLog getResults() {
         return results;
     }
 
@@ -101,7 +101,7 @@ final class RequestIdPartition {
         return evictedUuids;
     }
 
-    EvictedIntervals getIntervals() {
+    public EvictedIntervals getIntervals() {
         return evictedUuids.getIntervals();
     }
 
@@ -110,7 +110,7 @@ final class RequestIdPartition {
     }
 
     /** Returns whether the id of the result at {@code entry} is a UUIDv7, and so will leave no fingerprint. */
-    boolean hasRequestTime(long entry) {
+    public boolean hasRequestTime(long entry) {
         return EvictedIntervals.canRepresent(layout.getRequestTimeMs(entry));
     }
 
@@ -129,12 +129,12 @@ final class RequestIdPartition {
         return fingerprintCount;
     }
 
-    void addFingerprintCount(long change) {
+    public void addFingerprintCount(long change) {
         fingerprintCount += change;
     }
 
     /** Returns false if no eviction under the settings of {@code policy} can change the partition, at any time. */
-    boolean canShrink(EvictionPolicy policy) {
+    public boolean canShrink(EvictionPolicy policy) {
         return results.getEntryCount() > 0
                 || getDeferredCount() > policy.getMinDeferredCount()
                 || (fingerprints.getLog().getEntryCount() > 0
@@ -160,7 +160,7 @@ final class RequestIdPartition {
     }
 
     /** The id of a stripped command was known to its leader, even if a finite retention has freed it since. */
-    boolean mayBeEvicted(Command command) {
+    public boolean mayBeEvicted(Command command) {
         return command.isStripped() || containsEvictedId(command) || isOnDisk(command);
     }
 
@@ -220,7 +220,7 @@ final class RequestIdPartition {
      * Evicts up to {@code maxCount} results beyond {@code capacity}, and removes the fingerprints that are past a finite
      * retention. Returns how many results became fingerprints. It takes the lock only if it has work.
      */
-    int evictIds(int maxCount, long capacity, EvictionPolicy policy) {
+    public int evictIds(int maxCount, long capacity, EvictionPolicy policy) {
         if (!canEvict(capacity, policy) && getDeferredCount() == 0 && !fingerprints.hasExpiredEntry(policy)) {
             return 0;
         }
@@ -259,13 +259,13 @@ final class RequestIdPartition {
         return fingerprintCount;
     }
 
-    boolean canEvict(long capacity, EvictionPolicy policy) {
+    public boolean canEvict(long capacity, EvictionPolicy policy) {
         return policy.isResultRetentionOver(oldestTimestampMs)
                 && (results.getEntryCount() > capacity || policy.isEvictionForced(oldestTimestampMs));
     }
 
     /** Removes the oldest result without a record of its id. Returns the time in that id, or {@link Command#NO_REQUEST_TIME}. */
-    long discardOldestResult() {
+    public long discardOldestResult() {
         lock.lockWrite();
         try {
             return removeOldestResult();

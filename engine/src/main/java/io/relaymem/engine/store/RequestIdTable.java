@@ -1,5 +1,7 @@
 package io.relaymem.engine.store;
 
+import io.relaymem.engine.compat.CommandRules;
+import io.relaymem.engine.compat.Version2RequestIds;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
@@ -30,7 +32,7 @@ public final class RequestIdTable implements SummarySection {
     private static final int MEAN_INDEX_BYTES = 16;
 
     /** What a result counts towards the table's size: its own bytes and its share of the hash index. */
-    static final int LOGICAL_RESULT_BYTES = ResultLayout.ENTRY_BYTES + MEAN_INDEX_BYTES;
+    public static final int LOGICAL_RESULT_BYTES = ResultLayout.ENTRY_BYTES + MEAN_INDEX_BYTES;
 
     /**
      * More than the one result that a write adds, so that a partition shrinks after a burst. All results of one second
@@ -47,9 +49,6 @@ public final class RequestIdTable implements SummarySection {
     private final RequestIdPartition[] partitions = new RequestIdPartition[1 + EngineState.PARTITION_COUNT];
 
     private final List<IndexedLog> logs = new ArrayList<>();
-
-    /** The current commands applied while version 2 results exist. Each reduces the capacity for those by one. */
-    private long displacedResultCount;
 
     /** The blocks have few sizes and leave in order, so each partition has an allocator apart from its indexes. */
     RequestIdTable(Supplier<Allocator> allocators, long hashSeed) {
@@ -68,7 +67,7 @@ public final class RequestIdTable implements SummarySection {
     }
 
     public static boolean producesFingerprint(int commandVersion, long requestTimeMs) {
-        return commandVersion != Command.VERSION_2 && !EvictedIntervals.canRepresent(requestTimeMs);
+        return !CommandRules.usesVersion2Ids(commandVersion) && !EvictedIntervals.canRepresent(requestTimeMs);
     }
 
     /** Returns what one fingerprint counts towards max-memory. */
@@ -139,14 +138,13 @@ public final class RequestIdTable implements SummarySection {
 
     /** Returns true for every request id whose result was evicted, unless a finite fingerprint retention has passed. */
     public boolean mayBeEvicted(Command command, EvictionPolicy policy) {
-        return getSlotPartition(command).mayBeEvicted(command)
-                || version2Ids.getPartition().mayBeEvicted(command)
-                || version2Ids.isRefusedByWatermark(command, policy);
+        return getSlotPartition(command).mayBeEvicted(command) || version2Ids.mayBeEvicted(command, policy);
     }
 
     public void addResult(Command command, long timestampMs, int status, long epoch, long index, int count) {
-        RequestIdPartition partition =
-                command.version() == Command.VERSION_2 ? version2Ids.getPartition() : getSlotPartition(command);
+        RequestIdPartition partition = CommandRules.usesVersion2Ids(command.version())
+                ? version2Ids.getPartition()
+                : getSlotPartition(command);
         partition.addResult(command, timestampMs, status, epoch, index, count);
         partition.addFingerprintCount(producesFingerprint(command) ? 1 : 0);
     }
@@ -166,7 +164,7 @@ public final class RequestIdTable implements SummarySection {
      * partition first. Returns false if another call cannot free space for it.
      */
     public boolean evictExpiredIds(Command command, EvictionPolicy policy) {
-        if (command.version() <= Command.VERSION_3
+        if (!CommandRules.evictsExpiredIds(command.version())
                 || !producesFingerprint(command)
                 || policy.settings().archivesFingerprints()
                 || policy.settings().fingerprintRetentionMs() == Settings.UNLIMITED_RETENTION) {
@@ -196,29 +194,6 @@ public final class RequestIdTable implements SummarySection {
     public void sweepPartition(int partition, int maxCount, EvictionPolicy policy) {
         partitions[1 + partition].evictIds(maxCount, policy.getPartitionCapacity(), policy);
         partitions[1 + partition].sweepArchive(maxCount, policy);
-    }
-
-    /** Returns whether {@link #displaceVersion2Results} can have an effect under {@code settings}. */
-    public boolean canVersion2IdsShrink(Settings settings) {
-        return version2Ids.getPartition().canShrink(new EvictionPolicy(settings, 0, 0, 0, 0));
-    }
-
-    /** Runs the evictions of a current command among the version 2 ids. */
-    public void displaceVersion2Results(EvictionPolicy policy) {
-        RequestIdPartition partition = version2Ids.getPartition();
-        if (partition.getResults().getEntryCount() > 0) {
-            displacedResultCount++;
-        }
-        long capacity = policy.getResultCapacity() - displacedResultCount;
-        // A version 2 id did not count towards max-memory when it was written.
-        synchronized (partition) {
-            partition.addFingerprintCount(partition.evictIds(EVICTIONS_PER_WRITE, capacity, policy));
-        }
-    }
-
-    /** Runs the evictions of a version 2 command that is no repeat. */
-    public void evictVersion2Results(EvictionPolicy policy) {
-        version2Ids.evictToWatermark(policy);
     }
 
     /** Ends a snapshot's access to the logs of {@code partition}. */
@@ -253,8 +228,9 @@ public final class RequestIdTable implements SummarySection {
         for (RequestIdPartition partition : partitions) {
             maxBytes += 1 + partition.getMaxSummaryBytes();
         }
-        ByteBuffer output =
-                Buffers.allocate(maxBytes).putLong(getFingerprintCount()).putLong(displacedResultCount);
+        ByteBuffer output = Buffers.allocate(maxBytes)
+                .putLong(getFingerprintCount())
+                .putLong(version2Ids.getDisplacedResultCount());
         for (int i = 0; i < partitions.length; i++) {
             // A slot move can bring evicted ids to a partition that has never had a result.
             if (partitions[i].getResults().getEntries().getTailOffset() > 0 || partitions[i].getEvictedDigest() != 0) {
@@ -267,7 +243,7 @@ public final class RequestIdTable implements SummarySection {
     @Override
     public void restoreSection(ByteBuffer input) {
         partitions[0].addFingerprintCount(input.getLong());
-        displacedResultCount = input.getLong();
+        version2Ids.setDisplacedResultCount(input.getLong());
         while (input.hasRemaining()) {
             int partitionIndex = Byte.toUnsignedInt(input.get());
             if (partitionIndex >= partitions.length) {
@@ -281,7 +257,9 @@ public final class RequestIdTable implements SummarySection {
     /** Covers everything that {@link Version2RequestIds#getDigest} does not. */
     @Override
     public long getSectionDigest() {
-        long digest = getFingerprintCount() + (displacedResultCount << Integer.SIZE) + partitions[0].getEvictedDigest();
+        long digest = getFingerprintCount()
+                + (version2Ids.getDisplacedResultCount() << Integer.SIZE)
+                + partitions[0].getEvictedDigest();
         for (int i = 1; i < partitions.length; i++) {
             digest += partitions[i].getResults().getDigest() + partitions[i].getEvictedDigest();
         }

@@ -9,7 +9,7 @@ import io.relaymem.engine.format.Command;
  * The off-heap layout of a request id with its first result. An entry is its address. It starts with the key and ends
  * with the write's timestamp.
  */
-sealed interface ResultLayout permits SlottedResultLayout, Version2ResultLayout {
+public interface ResultLayout {
     int ENTRY_BYTES = 40;
     int TIMESTAMP_SECONDS = 36;
     long MS_PER_SECOND = 1000;

@@ -16,7 +16,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the {@link ExpiryGroup}s of each hash slot of a partition, and orders groups and slots by their next expiry. */
-final class SlotSchedule {
+public final class SlotSchedule {
     private static final int SLOT_COUNT = HashSlots.SLOT_COUNT / EngineState.PARTITION_COUNT;
     private static final int ROOT = 1;
 
@@ -91,7 +91,7 @@ final class SlotSchedule {
     }
 
     /** Adds the slots in which something expires at or before {@code timeMs}. Any thread may call this. */
-    void collectDueSlots(long timeMs, IntList dueSlots) {
+    public void collectDueSlots(long timeMs, IntList dueSlots) {
         AtomicLongArray timesMs = nextTimesMs;
         if (timesMs != null) {
             collectDueSlots(timesMs, ROOT, timeMs, dueSlots);
@@ -99,7 +99,7 @@ final class SlotSchedule {
     }
 
     /** Passes each entry of the slot's groups that has not expired to {@code visitor}, which can skip the rest of a group. */
-    void visitEntries(int slotNumber, ExpiryTree.Visitor sharedVisitor, ExpiryTree.Visitor dedicatedVisitor) {
+    public void visitEntries(int slotNumber, ExpiryTree.Visitor sharedVisitor, ExpiryTree.Visitor dedicatedVisitor) {
         Slot slot = getSlot(slotNumber);
         visitEntries(slot.sharedGroup, sharedVisitor);
         for (int position = 0; position < PagedArray.getSize(slot.groupHeap); position++) {

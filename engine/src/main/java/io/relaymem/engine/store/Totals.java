@@ -6,7 +6,7 @@ import static io.relaymem.engine.offheap.NativeMemory.putInt;
 import static io.relaymem.engine.offheap.NativeMemory.putLong;
 
 /** The sums over a set of memories and namespaces. {@code digest} wraps around. */
-record Totals(long memoryCount, long namespaceCount, long tagCount, long logicalBytes, long digest) {
+public record Totals(long memoryCount, long namespaceCount, long tagCount, long logicalBytes, long digest) {
     static final Totals ZERO = new Totals(0, 0, 0, 0, 0);
 
     /** The size of the off-heap form, in which memories and namespaces have 32-bit counts. */

@@ -19,7 +19,7 @@ import io.relaymem.engine.RecallSink;
 import io.relaymem.engine.SlotReader;
 import io.relaymem.engine.WriteCodec;
 import io.relaymem.engine.WriteStatus;
-import io.relaymem.engine.format.Command;
+import io.relaymem.engine.compat.CommandRules;
 import io.relaymem.engine.move.EntryPosition;
 import io.relaymem.engine.move.Move;
 import io.relaymem.engine.move.MoveCodec;
@@ -445,7 +445,7 @@ class SlotMoveTest {
         byte[] command = WriteCodec.encode(
                 Requests.createWrite(NAMESPACE, "r1", Requests.createRemember("a", "text", Operation.NO_TTL)));
         byte[] releasedCommand = command.clone();
-        releasedCommand[0] = Command.VERSION_2;
+        releasedCommand[0] = CommandRules.VERSION_2;
         BitSet slots = new BitSet();
         slots.set(MoveScript.SLOT);
         Move move = new Move(1, 1, "c1", "c2", slots);

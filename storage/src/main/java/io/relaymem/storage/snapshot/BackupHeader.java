@@ -5,6 +5,7 @@ import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.StorageException;
+import io.relaymem.storage.compat.BackupHeaderVersion1;
 import io.relaymem.storage.file.CorruptionException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * follows.
  *
  * @param clusterId the cluster that the backup was taken from; it and the next two fields are that node's settings
- * @param owner null if the node was of release 0.1.0. Format version 1 has neither an owner nor the header's size.
- * @param revokedTokens the fingerprints of the tokens that the node knew as revoked; none in format version 1
+ * @param owner null if the node was of release 0.1.0
+ * @param revokedTokens the fingerprints of the tokens that the node knew as revoked
  */
 public record BackupHeader(
         UUID clusterId,
@@ -31,13 +32,12 @@ public record BackupHeader(
     static final int MAX_BYTES = 640 << 10;
 
     /** "RMEMBACK" in ASCII. */
-    private static final long MAGIC = 0x4b4341424d454d52L;
+    public static final long MAGIC = 0x4b4341424d454d52L;
 
     /** Version 2 and later have one layout. The version is the cluster version plus 1, so that an earlier release refuses it. */
     private static final int FORMAT_VERSION = NodeVersions.NEWEST_VERSION + 1;
 
-    private static final int VERSION_1_BYTES = 126;
-    private static final int VERSION_1_METADATA_BYTES = 66;
+    private static final int MIN_BYTES = BackupHeaderVersion1.BYTES;
     private static final int SIZE_OFFSET = Long.BYTES + Integer.BYTES;
 
     public BackupHeader {
@@ -46,7 +46,7 @@ public record BackupHeader(
 
     /** Decodes the header at the start of {@code input}, and leaves its position after the header. */
     static BackupHeader decode(ByteBuffer input) throws CorruptionException {
-        if (input.remaining() < VERSION_1_BYTES || input.getLong() != MAGIC) {
+        if (input.remaining() < MIN_BYTES || input.getLong() != MAGIC) {
             throw new CorruptionException("it does not start with a backup header");
         }
         int version = input.getInt();
@@ -55,14 +55,17 @@ public record BackupHeader(
                     "the backup has format version %d, but this release reads versions 1 to %d; run the release that wrote it"
                             .formatted(version, FORMAT_VERSION));
         }
-        int byteCount = version == 1 ? VERSION_1_BYTES : input.getInt();
+        if (version == BackupHeaderVersion1.FORMAT_VERSION) {
+            return BackupHeaderVersion1.decode(input);
+        }
+        int byteCount = input.getInt();
         int checksumOffset = byteCount - Integer.BYTES;
-        if (byteCount < VERSION_1_BYTES
+        if (byteCount < MIN_BYTES
                 || byteCount > input.limit()
                 || input.getInt(checksumOffset) != Buffers.computeChecksum(input, checksumOffset)) {
             throw new CorruptionException("its header has a wrong checksum");
         }
-        List<Long> revokedTokens = version == 1 ? List.of() : decodeRevokedTokens(input);
+        List<Long> revokedTokens = decodeRevokedTokens(input);
         BackupHeader header = new BackupHeader(
                 new UUID(input.getLong(), input.getLong()),
                 input.getInt(),
@@ -84,28 +87,29 @@ public record BackupHeader(
         }
     }
 
-    /** The backup of a node of release 0.1.0 has version 1, so that release 0.1.0 can restore it after a failed upgrade. */
     ByteBuffer encode() {
-        boolean isVersion1 = owner == null
-                && revokedTokens.isEmpty()
-                && snapshot.metadata().getEncodedSize() == VERSION_1_METADATA_BYTES;
+        if (BackupHeaderVersion1.canEncode(this)) {
+            return BackupHeaderVersion1.encode(this);
+        }
         ByteBuffer output = Buffers.allocate(MAX_BYTES)
                 .putLong(MAGIC)
-                .putInt(isVersion1 ? 1 : snapshot.metadata().clusterVersion() + 1);
-        if (!isVersion1) {
-            output.putInt(0).putInt(revokedTokens.size());
-            revokedTokens.forEach(output::putLong);
-        }
-        output.putLong(clusterId.getMostSignificantBits()).putLong(clusterId.getLeastSignificantBits());
-        output.putInt(dimension).putLong(maxMemoryBytes).putLong(snapshot.id()).putLong(snapshot.byteCount());
-        snapshot.metadata().encode(output);
+                .putInt(snapshot.metadata().clusterVersion() + 1)
+                .putInt(0)
+                .putInt(revokedTokens.size());
+        revokedTokens.forEach(output::putLong);
+        encodeSource(output);
         if (owner != null) {
             output.put(owner.encode());
         }
-        if (!isVersion1) {
-            output.putInt(SIZE_OFFSET, output.position() + Integer.BYTES);
-        }
+        output.putInt(SIZE_OFFSET, output.position() + Integer.BYTES);
         return output.putInt(Buffers.computeChecksum(output, output.position())).flip();
+    }
+
+    /** Writes the fields from {@code clusterId} to {@code snapshot}, which all format versions have. */
+    public void encodeSource(ByteBuffer output) {
+        output.putLong(clusterId.getMostSignificantBits()).putLong(clusterId.getLeastSignificantBits());
+        output.putInt(dimension).putLong(maxMemoryBytes).putLong(snapshot.id()).putLong(snapshot.byteCount());
+        snapshot.metadata().encode(output);
     }
 
     private static List<Long> decodeRevokedTokens(ByteBuffer input) throws CorruptionException {

@@ -5,6 +5,7 @@ import io.relaymem.consensus.port.SnapshotDescriptor;
 import io.relaymem.consensus.port.SnapshotMetadata;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.DataDirectory;
+import io.relaymem.storage.compat.MetadataConverter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the part files of a snapshot. Replacing the manifest file is what makes a snapshot the latest. */
 public final class SnapshotManifest {
-    /** Precedes the leader history. Version 1 has none, and starts with a Raft term, which is never negative. */
-    private static final long VERSION_2_TAG = -2;
+    /** Starts the payload, before the leader history. */
+    public static final long FORMAT_TAG = -2;
 
     private final List<PartFile> parts;
     private final byte[] streamHeader;
@@ -69,19 +70,15 @@ public final class SnapshotManifest {
         LeaderHistory history = descriptor.metadata().history();
         ByteBuffer output = Buffers.allocate(
                 Long.BYTES + history.getEncodedSize() + descriptor.metadata().getEncodedSize() + partBytes);
-        history.encode(output.putLong(VERSION_2_TAG));
+        history.encode(output.putLong(FORMAT_TAG));
         descriptor.metadata().encode(output);
         parts.forEach(part -> part.encode(output));
         return output.flip();
     }
 
-    private static SnapshotManifest decode(ByteBuffer input) {
-        LeaderHistory history = LeaderHistory.INITIAL;
-        if (input.mark().getLong() == VERSION_2_TAG) {
-            history = LeaderHistory.decode(input);
-        } else {
-            input.reset();
-        }
+    private static SnapshotManifest decode(ByteBuffer payload) {
+        ByteBuffer input = MetadataConverter.convertSnapshotManifest(payload);
+        LeaderHistory history = LeaderHistory.decode(input.position(input.position() + Long.BYTES));
         SnapshotMetadata metadata = SnapshotMetadata.decode(input).withHistory(history);
         List<PartFile> parts = new ArrayList<>();
         while (input.hasRemaining()) {

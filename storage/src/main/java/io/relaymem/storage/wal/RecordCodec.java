@@ -10,6 +10,7 @@ import io.relaymem.consensus.port.DigestVerdict;
 import io.relaymem.consensus.port.HardState;
 import io.relaymem.consensus.port.WalRecordSink;
 import io.relaymem.consensus.view.NodeVersions;
+import io.relaymem.storage.compat.HardStateVersion1;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -17,9 +18,6 @@ import java.nio.ByteOrder;
 final class RecordCodec {
 
     static final int ENTRIES_HEADER_BYTES = 2 + 3 * Long.BYTES + 2 * Integer.BYTES;
-
-    /** The hard state of release 0.1.0, without disk generations and digest verdict. */
-    private static final byte HARD_STATE_V1 = 1;
 
     private static final byte ENTRIES = 2;
     private static final byte HARD_STATE = 3;
@@ -85,9 +83,10 @@ final class RecordCodec {
         while (input.hasRemaining()) {
             byte type = input.get();
             switch (type) {
-                case MARKED_HARD_STATE, HARD_STATE, HARD_STATE_WITH_VERDICTS, HARD_STATE_V1 ->
+                case MARKED_HARD_STATE, HARD_STATE, HARD_STATE_WITH_VERDICTS ->
                     sink.appendHardState(decodeHardState(input, type));
                 case ENTRIES -> decodeEntries(input, sink);
+                case HardStateVersion1.RECORD_TYPE -> sink.appendHardState(HardStateVersion1.decode(input));
                 default -> throw new IllegalArgumentException("unknown record type " + type);
             }
         }
@@ -104,8 +103,8 @@ final class RecordCodec {
                 statuses[input.get()],
                 statuses[input.get()],
                 Generations.decode(input),
-                type != HARD_STATE_V1 ? DiskGenerations.decode(input) : DiskGenerations.INITIAL,
-                type != HARD_STATE_V1 ? new DigestVerdict(input.getLong(), input.get() != 0) : DigestVerdict.NONE,
+                DiskGenerations.decode(input),
+                new DigestVerdict(input.getLong(), input.get() != 0),
                 copyBytes(input, type >= HARD_STATE_WITH_VERDICTS ? input.getInt() : 0),
                 type == MARKED_HARD_STATE ? input.get() : NodeVersions.FIRST_VERSION);
     }

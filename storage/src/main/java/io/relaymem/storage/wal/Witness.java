@@ -5,6 +5,7 @@ import io.relaymem.consensus.port.HardState;
 import io.relaymem.storage.Buffers;
 import io.relaymem.storage.MetadataCodec;
 import io.relaymem.storage.StorageConfig;
+import io.relaymem.storage.compat.MetadataConverter;
 import io.relaymem.storage.file.Disk;
 import io.relaymem.storage.file.DiskFile;
 import java.io.IOException;
@@ -26,9 +27,9 @@ public final class Witness {
 
     /** The last witnessed batch, and the node's disk generation at that time. */
     public record Content(BatchId batch, long diskGeneration) {
-        /** A witness of release 0.1.0 ends after the batch. */
-        private static Content decode(ByteBuffer input) {
-            return new Content(BatchId.decode(input), input.hasRemaining() ? input.getLong() : 0);
+        private static Content decode(ByteBuffer payload) {
+            ByteBuffer input = MetadataConverter.convertWitness(payload);
+            return new Content(BatchId.decode(input), input.getLong());
         }
     }
 

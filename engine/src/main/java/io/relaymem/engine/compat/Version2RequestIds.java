@@ -1,9 +1,12 @@
-package io.relaymem.engine.store;
+package io.relaymem.engine.compat;
 
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Settings;
 import io.relaymem.engine.format.StableHash;
 import io.relaymem.engine.offheap.Allocator;
+import io.relaymem.engine.store.EvictionPolicy;
+import io.relaymem.engine.store.RequestIdPartition;
+import io.relaymem.engine.store.RequestIdTable;
 
 /**
  * The request ids of version 2 commands. They have no hash slot, so every write is checked against them. Version 2
@@ -15,7 +18,10 @@ public final class Version2RequestIds {
     private final RequestIdPartition partition;
     private long watermarkMs = Command.NO_REQUEST_TIME;
 
-    Version2RequestIds(Allocator allocator, long hashSeed) {
+    /** The later commands applied while results exist here. Each reduces the capacity by one. */
+    private long displacedResultCount;
+
+    public Version2RequestIds(Allocator allocator, long hashSeed) {
         partition = new RequestIdPartition(allocator, hashSeed, new Version2ResultLayout());
     }
 
@@ -36,12 +42,41 @@ public final class Version2RequestIds {
         watermarkMs = Math.max(watermarkMs, timeMs);
     }
 
-    RequestIdPartition getPartition() {
+    public RequestIdPartition getPartition() {
         return partition;
     }
 
-    /** Evicts results by the rule of a version 2 command. */
-    void evictToWatermark(EvictionPolicy policy) {
+    public long getDisplacedResultCount() {
+        return displacedResultCount;
+    }
+
+    public void setDisplacedResultCount(long count) {
+        displacedResultCount = count;
+    }
+
+    /** Returns whether {@link #displaceResults} can have an effect under {@code settings}. */
+    public boolean canShrink(Settings settings) {
+        return partition.canShrink(new EvictionPolicy(settings, 0, 0, 0, 0));
+    }
+
+    /** Runs the evictions of a command of a later version. */
+    public void displaceResults(EvictionPolicy policy) {
+        if (partition.getResults().getEntryCount() > 0) {
+            displacedResultCount++;
+        }
+        long capacity = policy.getResultCapacity() - displacedResultCount;
+        // A version 2 id did not count towards max-memory when it was written.
+        synchronized (partition) {
+            partition.addFingerprintCount(partition.evictIds(EVICTIONS_PER_WRITE, capacity, policy));
+        }
+    }
+
+    public boolean mayBeEvicted(Command command, EvictionPolicy policy) {
+        return partition.mayBeEvicted(command) || isRefusedByWatermark(command, policy);
+    }
+
+    /** Runs the evictions of a version 2 command that is no repeat. */
+    public void evictToWatermark(EvictionPolicy policy) {
         Settings settings = policy.settings();
         long capacity = Math.min(
                 settings.maxMemoryBytes() / 10 / RequestIdTable.LOGICAL_RESULT_BYTES,
@@ -52,17 +87,17 @@ public final class Version2RequestIds {
     }
 
     /** A watermark in the future stems from wrong clocks. It does not refuse a current command whose id has the present time. */
-    boolean isRefusedByWatermark(Command command, EvictionPolicy policy) {
+    private boolean isRefusedByWatermark(Command command, EvictionPolicy policy) {
         long timeMs = command.requestTimeMs();
         if (timeMs == Command.NO_REQUEST_TIME || timeMs > watermarkMs) {
             return false;
         }
         boolean isPresentTime =
                 Math.abs(timeMs - policy.wallClockMs()) <= policy.settings().requestIdRetentionMs() / 2;
-        return command.version() == Command.VERSION_2 || watermarkMs < policy.wallClockMs() || !isPresentTime;
+        return CommandRules.usesVersion2Ids(command.version()) || watermarkMs < policy.wallClockMs() || !isPresentTime;
     }
 
-    long getDigest() {
+    public long getDigest() {
         return StableHash.HASHER.hashLongLongToLong(partition.getResults().getDigest(), watermarkMs);
     }
 }

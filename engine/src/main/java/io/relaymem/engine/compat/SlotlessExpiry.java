@@ -1,5 +1,13 @@
-package io.relaymem.engine.store;
+package io.relaymem.engine.compat;
 
+import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.ExpiryHeader;
+import io.relaymem.engine.store.ExpiryTree;
+import io.relaymem.engine.store.MemoryRecord;
+import io.relaymem.engine.store.MemoryStore;
+import io.relaymem.engine.store.Namespace;
+import io.relaymem.engine.store.SlotSchedule;
+import io.relaymem.engine.store.Totals;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 
@@ -7,7 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
  * Applies an expiry entry of release 0.1.0, which names no slots. It deletes a bounded number of the due memories of all
  * partitions, in the order of expiry time, version and id. A version belongs to one namespace, so that order is total.
  */
-public final class EarliestRecords {
+public final class SlotlessExpiry {
     private final LongHeapPriorityQueue latestFirst =
             new LongHeapPriorityQueue((left, right) -> compareRecords(right, left));
     private final int maxCount;
@@ -15,14 +23,14 @@ public final class EarliestRecords {
     /** No record with a later expiry time is selected. */
     private long limitMs;
 
-    private EarliestRecords(long timestampMs, int maxCount) {
+    private SlotlessExpiry(long timestampMs, int maxCount) {
         this.limitMs = timestampMs;
         this.maxCount = maxCount;
     }
 
     /** The caller is the writer of all partitions. */
     public static void deleteRecords(EngineState state, long timestampMs, int maxCount) {
-        EarliestRecords selection = new EarliestRecords(timestampMs, maxCount);
+        SlotlessExpiry selection = new SlotlessExpiry(timestampMs, maxCount);
         state.getStores()
                 .forEach(store -> selection.addRecords(store.getExpirer().getSchedule()));
         while (!selection.latestFirst.isEmpty()) {

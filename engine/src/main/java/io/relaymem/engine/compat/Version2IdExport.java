@@ -1,10 +1,16 @@
-package io.relaymem.engine.store;
+package io.relaymem.engine.compat;
 
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
 
 import io.relaymem.api.HashSlots;
 import io.relaymem.engine.format.Buffers;
 import io.relaymem.engine.format.Command;
+import io.relaymem.engine.store.EngineState;
+import io.relaymem.engine.store.Fingerprints;
+import io.relaymem.engine.store.RequestIdExport;
+import io.relaymem.engine.store.RequestIdImport;
+import io.relaymem.engine.store.RequestIdTable;
+import io.relaymem.engine.store.ResultLayout;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.BitSet;

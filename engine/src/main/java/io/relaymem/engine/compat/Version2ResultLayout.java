@@ -1,4 +1,4 @@
-package io.relaymem.engine.store;
+package io.relaymem.engine.compat;
 
 import static io.relaymem.engine.offheap.NativeMemory.getInt;
 import static io.relaymem.engine.offheap.NativeMemory.getLong;
@@ -9,6 +9,8 @@ import static io.relaymem.engine.offheap.NativeMemory.putUnsigned48;
 
 import io.relaymem.engine.format.Command;
 import io.relaymem.engine.format.Mutation;
+import io.relaymem.engine.store.FirstResult;
+import io.relaymem.engine.store.ResultLayout;
 
 /**
  * The entry of a version 2 command. It has no hash slot, so all such entries count as slot 0 of their own partition.
