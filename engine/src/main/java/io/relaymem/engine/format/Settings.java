@@ -28,8 +28,6 @@ public record Settings(
         long maxFingerprintCount) {
     public static final long UNLIMITED_RETENTION = Long.MAX_VALUE;
 
-    /** 99 days at 350 writes per second, in 30 GB of disk. */
-    public static final long DEFAULT_MAX_FINGERPRINT_COUNT = 3_000_000_000L;
 
     private static final int VERSION_2_BYTES = 1 + 4 * Long.BYTES + 2 * Integer.BYTES;
 
