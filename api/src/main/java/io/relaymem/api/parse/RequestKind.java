@@ -27,7 +27,6 @@ import static io.relaymem.api.parse.Field.VECTOR;
 import static io.relaymem.api.parse.Field.WITH_VECTOR;
 import static io.relaymem.api.parse.Field.combineMasks;
 
-import io.relaymem.api.HashSlots;
 import java.util.Locale;
 
 /** The data requests, each with its required and its optional fields. */
@@ -73,11 +72,6 @@ public enum RequestKind {
     /** Returns whether the request reads the namespaces with a prefix, instead of one namespace. */
     public boolean hasPrefix() {
         return acceptsField(PREFIX);
-    }
-
-    /** Returns {@link io.relaymem.api.Request#hasSlot} for the request with this namespace or prefix. */
-    public boolean hasSlot(byte[] namespace) {
-        return !hasPrefix() || (this != NAMESPACES && HashSlots.hasHashTag(namespace));
     }
 
     public boolean requiresField(Field field) {

@@ -16,8 +16,4 @@ public record Position(Layer layer, long epoch, long index) implements Comparabl
     public boolean isAtLeast(Position other) {
         return compareTo(other) >= 0;
     }
-
-    public static Position max(Position first, Position second) {
-        return first.isAtLeast(second) ? first : second;
-    }
 }

@@ -28,7 +28,6 @@ public record Settings(
         long maxFingerprintCount) {
     public static final long UNLIMITED_RETENTION = Long.MAX_VALUE;
 
-
     private static final int VERSION_2_BYTES = 1 + 4 * Long.BYTES + 2 * Integer.BYTES;
 
     private static final long UNCHANGED = -1;

@@ -49,11 +49,6 @@ public final class IndexedHeap {
         siftItem(heap, getInt(positionField.applyAsLong(item)), item);
     }
 
-    /** Updates the address of an item that was moved. */
-    public void relocateItem(long heap, long item) {
-        putItem(heap, getInt(positionField.applyAsLong(item)), item);
-    }
-
     private void siftItem(long heap, int startPosition, long item) {
         int position = startPosition;
         while (position > 0 && order.compare(item, getItem(heap, (position - 1) / 2)) < 0) {

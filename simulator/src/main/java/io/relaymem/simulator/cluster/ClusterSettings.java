@@ -103,10 +103,6 @@ public record ClusterSettings(
         return withReplica(timeouts, logLimits, value);
     }
 
-    public ReplicaConfig createReplicaConfig(int nodeId) {
-        return createReplicaConfig(nodeId, NodeVersions.NEWEST_VERSION);
-    }
-
     public ReplicaConfig createReplicaConfig(int nodeId, int maxClusterVersion) {
         return new ReplicaConfig(nodeId, nodeCount, timeouts, logLimits, maxClusterVersion);
     }

@@ -10,7 +10,7 @@ import java.util.Deque;
 import java.util.zip.CRC32C;
 
 /** Splits a snapshot's transfer stream into its parts, and verifies them against the snapshot's id. */
-public final class StreamParser {
+final class StreamParser {
     /** Receives the parts in order. */
     interface PartSink {
         default void beginPart(long id) {}
@@ -29,11 +29,6 @@ public final class StreamParser {
     private ByteBuffer header = Buffers.allocate(StreamHeader.PREFIX_BYTES);
     private long partBytes;
     private long offset;
-
-    /** Creates a parser that only verifies. */
-    public StreamParser(SnapshotDescriptor descriptor) {
-        this(descriptor, new PartSink() {});
-    }
 
     StreamParser(SnapshotDescriptor descriptor, PartSink sink) {
         this.descriptor = descriptor;
