@@ -56,7 +56,9 @@ public sealed interface RecallRequest extends Request {
      * @param query null if not given
      * @param vector empty if not given
      * @param minScore negative infinity if not given
-     * @param isExact false if the ranking by vector may miss some of the nearest memories
+     * @param isExact false allows an index that reads a small part of a large namespace. Searches are exact by default, because
+     *     that index misses some of the nearest memories, differs between nodes and takes RAM outside max-memory. Allow it where
+     *     an exact search of a namespace is too slow. See journal/approximate-search.md.
      */
     record Search(
             byte[] namespace,

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param tokensFile the valid tokens, or null if clients need none
  * @param tls the TLS files of all three ports, or null for plain TCP
  * @param httpHosts further host names, such as a load balancer's, under which HTTP clients may reach the node
- * @param allowPlaintext whether the node may listen beyond loopback without {@code tls}
+ * @param allowPlaintext whether the node may listen beyond loopback without {@code tls}, which saves certificates and
+ *     encryption. It is off because tokens and memories are then readable on the network; turn it on only where the network
+ *     encrypts. See journal/plaintext-beyond-loopback-by-default.md.
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record SecurityConfig(

@@ -5,8 +5,11 @@ import java.util.Locale;
 
 /** How a vector is stored. Each stored vector names its own type, so the ordinals are part of the format. */
 public enum VectorType {
+    /** The default, because it returns each vector as it was written, and has the fastest search above 128 dimensions. */
     FLOAT32,
+    /** Halves a vector's bytes. Select it if RAM limits the cluster and rounding is acceptable. See journal/vector-types.md. */
     FLOAT16,
+    /** Like {@link #FLOAT16}, with about a quarter of the bytes and a larger rounding error. */
     INT8;
 
     private static final VectorType[] TYPES = values();

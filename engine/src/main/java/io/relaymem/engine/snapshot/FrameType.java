@@ -15,7 +15,7 @@ enum FrameType {
     NAMESPACE,
     /** The image of a record, which replaces any record with its id. Records are in the version index's order. */
     RECORD,
-    /** Only after a version 1 summary: like {@link #REQUEST_ID_LOG}, without the index, which is 0. */
+    /** Only from release 0.1.0: like {@link #REQUEST_ID_LOG}, without the index, which is 0. */
     REQUEST_IDS,
     /** A time up to which the namespace's records have expired. In a delta, it follows the namespace's records. */
     EXPIRY,

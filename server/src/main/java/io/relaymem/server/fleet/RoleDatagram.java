@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param role the queried node's role, or null in a query
  * @param lookupId a random number that the reply repeats
  * @param nodeId the queried node
- * @param epoch in a query, the hash of the queried cluster's name, or 0 from a node of an earlier release
+ * @param epoch in a query, the hash of the queried cluster's name, or 0 from a cluster of the fleet that still runs c1a6d1b
  */
 record RoleDatagram(@Nullable Role role, long lookupId, int nodeId, long epoch, int unavailableNodeMask) {
     static final int BYTE_COUNT = 4 + 2 * Long.BYTES;

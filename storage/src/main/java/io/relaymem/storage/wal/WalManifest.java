@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param predecessor the batch before the first one of {@code firstSegment}
  * @param durableSequence a batch that was fsynced before this manifest was written
  * @param writerId the writer id of the process that wrote this manifest
- * @param parameters null in the manifest of an earlier release, which ends after {@code writerId}
+ * @param parameters null in the manifest of release 0.1.0 or c1a6d1b, which ends after {@code writerId}
  */
 record WalManifest(
         long firstSegment,

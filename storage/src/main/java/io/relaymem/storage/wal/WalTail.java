@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param lastBatchOffset where {@code lastBatch} starts in the last of {@code segments}
  * @param endOffset where it ends, with its padding
- * @param hasParameters whether the manifest stores the cluster's parameters, which earlier releases did not
+ * @param hasParameters whether the manifest stores the cluster's parameters, which releases 0.1.0 and c1a6d1b did not
  */
 public record WalTail(
         List<Segment> segments,
