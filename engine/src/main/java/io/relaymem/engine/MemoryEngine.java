@@ -183,7 +183,12 @@ public final class MemoryEngine implements AutoCloseable {
         int slot = HashSlots.computeSlot(namespace);
         int partition = EngineState.getPartition(slot);
         RunSet runs = getState().getRequestIds().getArchive(partition).getRuns();
-        return updateCount * getState().getStores().get(partition).estimateMaxRecordBytes(slot, namespace, updateCount)
+        return updateCount
+                        * getState()
+                                .getStores()
+                                .get(partition)
+                                .getRecordSizeBounds()
+                                .estimateMaxRecordBytes(slot, namespace, updateCount)
                 + (hasRequestTime ? 0 : runs.getRuns().size() * BYTES_PER_DISK_READ);
     }
 

@@ -354,7 +354,7 @@ final class Transaction {
                 if (namespace == NULL) {
                     namespace = memories.createNamespace(command.namespace());
                 }
-                memories.raiseMaxRecordBytes(command.slot(), namespace, record);
+                memories.getRecordSizeBounds().raiseMaxRecordBytes(command.slot(), namespace, record);
                 memories.saveDroppedVersion(namespace, memory.idHash, record, memory.storedRecord);
                 memories.putRecord(namespace, record, memory.storedRecord, memory.idHash);
             } else if (memory.storedRecord != NULL) {

@@ -1,10 +1,8 @@
 package io.relaymem.server;
 
 import io.netty.channel.Channel;
-import io.relaymem.api.cluster.ClusterLimits;
 import io.relaymem.api.cluster.DiskStatus;
 import io.relaymem.api.cluster.MigrationStep;
-import io.relaymem.api.cluster.Phase;
 import io.relaymem.config.NodeAddress;
 import io.relaymem.config.NodeConfig;
 import io.relaymem.config.SettingsChange;
@@ -21,13 +19,10 @@ import io.relaymem.consensus.request.Refusal;
 import io.relaymem.consensus.request.ReplacementRequest;
 import io.relaymem.consensus.request.StorageCommands;
 import io.relaymem.consensus.request.WriteSubmission;
-import io.relaymem.consensus.view.ClockStatus;
 import io.relaymem.consensus.view.ClusterView;
 import io.relaymem.consensus.view.Membership;
 import io.relaymem.consensus.view.NodeVersions;
 import io.relaymem.consensus.view.ReplicaProgress;
-import io.relaymem.engine.EngineOptions;
-import io.relaymem.engine.EngineStatistics;
 import io.relaymem.engine.MemoryEngine;
 import io.relaymem.engine.move.SlotTable;
 import io.relaymem.server.clock.MonotonicClock;
@@ -71,22 +66,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaHost implements MonitoredReplica, PeerListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
-
-    /** The replica's versions start above this one. */
-    private static final ClusterView LOADING_VIEW = new ClusterView(
-            0,
-            Phase.UNKNOWN,
-            0,
-            ClusterView.NO_NODE,
-            false,
-            false,
-            null,
-            new ClusterView.Layers(
-                    ClusterView.NO_NODE, false, DiskStatus.UNVERIFIED, ClusterView.NO_NODE, DiskStatus.UNVERIFIED),
-            0,
-            null,
-            NodeVersions.FIRST_VERSION,
-            0);
 
     private final IoLoop loop;
     private final PeerTransport transport;
@@ -302,7 +281,7 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
 
     @Override
     public ClusterView getView() {
-        return isLoaded() ? getReplica().getView().resolveAt(MonotonicClock.getNanos()) : LOADING_VIEW;
+        return isLoaded() ? getReplica().getView().resolveAt(MonotonicClock.getNanos()) : LoadingStatus.VIEW;
     }
 
     @Override
@@ -487,43 +466,10 @@ final class ReplicaHost implements MonitoredReplica, PeerListener {
         if (loaded == null) {
             return new NodeReport(
                     config,
-                    LOADING_VIEW,
-                    new ReplicaProgress(
-                            0,
-                            0,
-                            0,
-                            0,
-                            0,
-                            0,
-                            0,
-                            false,
-                            0,
-                            ClockStatus.INITIAL,
-                            0,
-                            null,
-                            null,
-                            new NodeVersions(
-                                    NodeVersions.NEWEST_VERSION,
-                                    NodeVersions.FIRST_VERSION,
-                                    NodeVersions.FIRST_VERSION),
-                            membership,
-                            List.of()),
-                    new EngineStatistics(
-                            0,
-                            0,
-                            0,
-                            config.settings().maxMemoryBytes(),
-                            0,
-                            0,
-                            0,
-                            0,
-                            0,
-                            0,
-                            ClusterLimits.DEFAULT_MAX_FINGERPRINT_COUNT),
-                    EngineOptions.of(
-                                    config.settings().dimension(),
-                                    config.settings().maxMemoryBytes())
-                            .toSettings(),
+                    LoadingStatus.VIEW,
+                    LoadingStatus.createProgress(membership),
+                    LoadingStatus.createStatistics(config.settings()),
+                    LoadingStatus.createSettings(config.settings()),
                     SlotTable.UNINITIALIZED,
                     slotService.getRestoreState(),
                     fileMaxMemoryBytes,

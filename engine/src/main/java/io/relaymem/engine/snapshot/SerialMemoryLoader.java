@@ -83,7 +83,7 @@ final class SerialMemoryLoader implements MemoryLoader {
             throw new IllegalArgumentException(
                     "version " + MemoryRecord.getVersion(record) + " is out of order in the snapshot");
         }
-        memories.raiseMaxRecordBytes(slot, namespace, record);
+        memories.getRecordSizeBounds().raiseMaxRecordBytes(slot, namespace, record);
         byte[] id = MemoryRecord.copyId(record);
         long idHash = memories.hashId(id);
         memories.putRecord(namespace, record, memories.findRecord(namespace, id, idHash), idHash);

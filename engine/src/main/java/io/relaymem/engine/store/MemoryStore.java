@@ -3,13 +3,11 @@ package io.relaymem.engine.store;
 import static io.relaymem.engine.offheap.NativeMemory.NULL;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
-import io.relaymem.api.HashSlots;
 import io.relaymem.engine.approximate.ApproximateIndexes;
 import io.relaymem.engine.keyword.KeywordIndexes;
 import io.relaymem.engine.offheap.Allocator;
 import io.relaymem.engine.offheap.ByteLog;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryStore {
     /** A check of the deletion logs' size reads all partitions, so it follows only this much growth. */
     private static final int DELETION_CHECK_INTERVAL_BYTES = 1 << 10;
-
-    /** Rewriting this much takes about 0.5 ms. */
-    private static final int MAX_COARSE_ESTIMATE_BYTES = 1 << 20;
 
     private final EngineState state;
     private final int partition;
@@ -43,12 +38,9 @@ public final class MemoryStore {
     private final ByteLog deletions;
     private final DroppedVersions droppedVersions = new DroppedVersions();
     private final SlotTotals slotTotals;
+    private final RecordSizeBounds recordSizeBounds = new RecordSizeBounds(this);
     private final ImportedRecords importedRecords = new ImportedRecords();
     private final AtomicReference<@Nullable ChangeListener> changeListener = new AtomicReference<>();
-
-    /** By the position of a slot in the partition, the logical size of its largest record since the state was loaded. */
-    private final AtomicIntegerArray maxRecordBytes =
-            new AtomicIntegerArray(HashSlots.SLOT_COUNT / EngineState.PARTITION_COUNT);
 
     private volatile @Nullable NamespaceShard largeWriteShard;
     private volatile boolean closed;
@@ -81,39 +73,8 @@ public final class MemoryStore {
         this.slotTotals = new SlotTotals(partition);
     }
 
-    /**
-     * Returns an upper bound of the logical size of each memory in a namespace. That of its {@code slot} needs no lock, and suffices
-     * unless {@code recordCount} such memories are large. Any thread may call this.
-     */
-    public long estimateMaxRecordBytes(int slot, byte[] namespaceName, long recordCount) {
-        int slotBytes = getMaxRecordBytes(slot);
-        if (slotBytes * recordCount <= MAX_COARSE_ESTIMATE_BYTES) {
-            return slotBytes;
-        }
-        long nameHash = namespaces.hashName(namespaceName);
-        NamespaceShard shard = namespaces.getShardByHash(nameHash);
-        // A batch of updates to large memories can hold the lock for tens of milliseconds.
-        if (!shard.tryLockRead()) {
-            return slotBytes;
-        }
-        try {
-            long namespace = closed ? NULL : namespaces.findNamespace(namespaceName, nameHash);
-            return namespace == NULL ? 0 : Namespace.getMaxRecordBytes(namespace);
-        } finally {
-            shard.unlockRead();
-        }
-    }
-
-    private int getMaxRecordBytes(int slot) {
-        return maxRecordBytes.get(slot / EngineState.PARTITION_COUNT);
-    }
-
-    /** Must accompany each {@link #putRecord}. The namespace is in the CPU's cache, and usually saves the access to its slot. */
-    public void raiseMaxRecordBytes(int slot, long namespace, long record) {
-        int recordBytes = MemoryRecord.getLogicalBytes(record);
-        if (Namespace.raiseMaxRecordBytes(namespace, recordBytes) && recordBytes > getMaxRecordBytes(slot)) {
-            maxRecordBytes.set(slot / EngineState.PARTITION_COUNT, recordBytes);
-        }
+    public RecordSizeBounds getRecordSizeBounds() {
+        return recordSizeBounds;
     }
 
     public DroppedVersions getDroppedVersions() {

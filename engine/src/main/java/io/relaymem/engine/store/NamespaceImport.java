@@ -66,7 +66,7 @@ public final class NamespaceImport {
             hasAddedRecord = true;
         }
         long idHash = memories.hashId(id);
-        memories.raiseMaxRecordBytes(slot, namespace, record);
+        memories.getRecordSizeBounds().raiseMaxRecordBytes(slot, namespace, record);
         memories.putRecord(namespace, record, memories.findRecord(namespace, id, idHash), idHash);
     }
 
