@@ -17,10 +17,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Interleaves the steps of the partitions and of recalls on one thread, so that each failure can be repeated. */
 final class InterleavingTest {
     private static final int ENTRY_COUNT = 1_200;
+    private static final Operation FORGET_HALF =
+            new Operation.ForgetMatching(JsonRequestParser.parseFilter(toBytes("{\"tags\":{\"all\":[\"t0\"]}}")));
 
     @ParameterizedTest(name = "seed {0}, {1} namespaces, {2} ids, max-memory {3}, mass expiry {4}, one partition {5}")
     @CsvSource({
@@ -113,19 +116,9 @@ final class InterleavingTest {
             String neighbor = findNamespace(partition);
             String other = findNamespace((partition + 1) % EngineState.PARTITION_COUNT);
             driver.applyOperations(neighbor, Requests.createRemember("a", "text", null));
-            driver.applyOperations(
-                    "large",
-                    IntStream.range(0, 1_000)
-                            .mapToObj(id -> Requests.createRemember("m" + id, "text", null, "t" + id % 2))
-                            .toArray(Operation[]::new));
+            rememberLargeNamespace(driver);
             List<ApplyResult> results = new ArrayList<>();
-            submitWrite(
-                    engine,
-                    3,
-                    "large",
-                    new Operation.ForgetMatching(
-                            JsonRequestParser.parseFilter(toBytes("{\"tags\":{\"all\":[\"t0\"]}}"))),
-                    results);
+            submitWrite(engine, 3, "large", FORGET_HALF, results);
             submitWrite(engine, 4, other, Requests.createRemember("a", "text", null), results);
             submitWrite(engine, 5, neighbor, Requests.createRemember("b", "text", null), results);
             submitWrite(engine, 6, "large", Requests.createForget("m0"), results);
@@ -153,6 +146,59 @@ final class InterleavingTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A retry waits for the forget, and its partition too",
+            withExceptions = AssertionError.class)
+    void retryBehindALongForgetByFilterDelaysNoOtherSlot() {
+        try (EngineDriver driver = new EngineDriver(EngineDriver.createOptions(2))) {
+            rememberLargeNamespace(driver);
+            List<ApplyResult> results = new ArrayList<>();
+            submitWrite(driver.engine, 2, "large", FORGET_HALF, results);
+            submitWrite(driver.engine, 3, "r2", "large", FORGET_HALF, results);
+            String neighbor = findNamespace(EngineState.computePartition(toBytes("large")));
+            submitWrite(driver.engine, 4, neighbor, Requests.createForget("a"), results);
+
+            applyUntilFirstResult(driver.engine, results);
+
+            assertThat(results.getFirst().index()).isEqualTo(4);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "A write near max-memory waits for all earlier ones", withExceptions = AssertionError.class)
+    void longForgetByFilterInAFullClusterDelaysNoOtherPartition() {
+        try (EngineDriver driver = new EngineDriver(EngineOptions.of(2, 100_000).withHashSeed(1))) {
+            rememberLargeNamespace(driver);
+            Operation large = Requests.createRemember("a", "x".repeat(60_000), null);
+            List<ApplyResult> results = new ArrayList<>();
+            submitWrite(driver.engine, 2, "large", FORGET_HALF, results);
+            submitWrite(driver.engine, 3, "large", large, results);
+            int partition = (EngineState.computePartition(toBytes("large")) + 1) % EngineState.PARTITION_COUNT;
+            submitWrite(driver.engine, 4, findNamespace(partition), Requests.createForget("a"), results);
+
+            applyUntilFirstResult(driver.engine, results);
+
+            assertThat(results.getFirst().index()).isEqualTo(4);
+        }
+    }
+
+    private static void applyUntilFirstResult(MemoryEngine engine, List<ApplyResult> results) {
+        for (int step = 0; step < 10_000 && results.isEmpty(); step++) {
+            engine.runApplyStep(step % EngineState.PARTITION_COUNT, 1_000);
+            engine.pollEntries();
+        }
+    }
+
+    /** Stores 1,000 memories, half of which {@link #FORGET_HALF} matches. */
+    private static void rememberLargeNamespace(EngineDriver driver) {
+        driver.applyOperations(
+                "large",
+                IntStream.range(0, 1_000)
+                        .mapToObj(id -> Requests.createRemember("m" + id, "text", null, "t" + id % 2))
+                        .toArray(Operation[]::new));
+    }
+
     private static String findNamespace(int partition) {
         return IntStream.iterate(0, number -> number + 1)
                 .mapToObj(number -> "n" + number)
@@ -163,7 +209,17 @@ final class InterleavingTest {
 
     private static void submitWrite(
             MemoryEngine engine, int index, String namespace, Operation operation, List<ApplyResult> results) {
-        byte[] command = WriteCodec.encode(Requests.createWrite(namespace, "r" + index, operation));
+        submitWrite(engine, index, "r" + index, namespace, operation, results);
+    }
+
+    private static void submitWrite(
+            MemoryEngine engine,
+            int index,
+            String requestId,
+            String namespace,
+            Operation operation,
+            List<ApplyResult> results) {
+        byte[] command = WriteCodec.encode(Requests.createWrite(namespace, requestId, operation));
         engine.submitWrite(
                 EngineDriver.EPOCH,
                 index,

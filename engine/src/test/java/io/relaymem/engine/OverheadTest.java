@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** From cluster version 2 on, max-memory bounds the native memory, however small the memories and namespaces are. */
 final class OverheadTest {
@@ -61,6 +62,15 @@ final class OverheadTest {
         EngineStatistics full = driver.engine.getStatistics();
         assertThat(full.logicalBytes()).isBetween(MAX_MEMORY_BYTES * 99 / 100, MAX_MEMORY_BYTES);
         assertThat(full.offHeapBytes() - full.requestIdBytes()).isBetween(MAX_MEMORY_BYTES, MAX_NATIVE_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Cluster version 1 counts only the content", withExceptions = AssertionError.class)
+    void smallNamespacesStayWithinThePlannedFactorAtVersion1() {
+        fillState(new Shape(1, 3, 0, /* hasVector= */ false, /* hasTtl= */ true));
+
+        EngineStatistics full = driver.engine.getStatistics();
+        assertThat(full.offHeapBytes() - full.requestIdBytes()).isLessThanOrEqualTo(MAX_NATIVE_BYTES);
     }
 
     @Test

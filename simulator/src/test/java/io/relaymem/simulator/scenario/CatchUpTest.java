@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node E misses more entries than the other nodes can keep in memory, and gets them from the leader's WAL. */
 class CatchUpTest extends Scenario {
@@ -138,12 +139,28 @@ class CatchUpTest extends Scenario {
     void compactionEndsTheRetention() {
         getNode(E).crashProcess(CrashKind.PROCESS);
         commitWrites(A, WRITE_COUNT);
-        List<CompactionOutcome> outcomes = new ArrayList<>();
-        getNode(A).callReplica(replica -> replica.getStorageCommands().compactFiles(outcomes::add));
-        script.runUntil("the compaction ends", () -> !outcomes.isEmpty());
+        CompactionOutcome outcome = compactFiles(A);
         getNode(E).startProcess();
         script.runUntil("E has caught up", () -> hasCaughtUp(A));
-        assertThat(outcomes.getFirst()).isInstanceOf(CompactionOutcome.Done.class);
+        assertThat(outcome).isInstanceOf(CompactionOutcome.Done.class);
+        assertThat(eventsOfE).containsOnlyOnce(Event.DOWNLOAD_STARTED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A compaction deletes the WAL that E needs", withExceptions = AssertionError.class)
+    void compactionDuringACatchUpCausesNoSecondDownload() {
+        restartWithEmptyDisk(E);
+        script.runUntil("E installs a snapshot", () -> eventsOfE.contains(Event.SNAPSHOT_INSTALLED));
+        Interceptor appends = holdMessages(selectAppends(RAFT).to(E));
+        commitWrites(A, WRITE_COUNT);
+        script.requireStep(
+                "A retains the entries",
+                getState(A).canSupplyEntriesAfter(getState(E).getEnd()));
+
+        compactFiles(A);
+        appends.stopIntercepting();
+        script.runUntil("E has caught up", () -> hasCaughtUp(A));
+
         assertThat(eventsOfE).containsOnlyOnce(Event.DOWNLOAD_STARTED);
     }
 
@@ -168,6 +185,13 @@ class CatchUpTest extends Scenario {
         while (!snapshotNodeIds.contains(nodeId)) {
             commitWrite();
         }
+    }
+
+    private CompactionOutcome compactFiles(int nodeId) {
+        List<CompactionOutcome> outcomes = new ArrayList<>();
+        getNode(nodeId).callReplica(replica -> replica.getStorageCommands().compactFiles(outcomes::add));
+        script.runUntil("the compaction ends", () -> !outcomes.isEmpty());
+        return outcomes.getFirst();
     }
 
     private void commitWrite() {

@@ -29,6 +29,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compaction erases removed text from every file, and loses nothing else. */
 class CompactionTest extends Scenario {
@@ -136,6 +137,20 @@ class CompactionTest extends Scenario {
         assertThat(sourceEvents).doesNotContain(Event.SNAPSHOT_STARTED);
         assertThat(findSecret(C)).isNotEmpty();
         script.runFor(SECOND);
+
+        assertThat(findSecret(C)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The need for another compaction is not stored", withExceptions = AssertionError.class)
+    void crashAfterADownloadWithErasedTextIsFollowedByACompaction() {
+        fallBehindAfterCompaction(/* isLocal= */ true, /* restartsSource= */ false);
+        script.runOnly(A, B).runFor(SECOND);
+        installSnapshot(A, B, C);
+        script.requireStep("the download has returned the text", !findSecret(C).isEmpty());
+
+        getNode(C).restartProcess(CrashKind.PROCESS);
+        script.runAll().runFor(30 * SECOND);
 
         assertThat(findSecret(C)).isEmpty();
     }

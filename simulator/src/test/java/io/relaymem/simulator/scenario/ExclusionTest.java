@@ -19,6 +19,7 @@ import io.relaymem.simulator.script.LivenessCheck;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The quorums under an exclusion. Node A leads first. Where a rule is missing, the last steps lose a write, and an invariant fails. */
 class ExclusionTest extends Scenario {
@@ -75,6 +76,20 @@ class ExclusionTest extends Scenario {
 
         assertRecovers(A, B, C, D);
         assertThat(write.isAcknowledged()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A quorum misses at most one included node", withExceptions = AssertionError.class)
+    void excludedNodeThatReturnsCompletesAMajority() {
+        script.enterRaftPhase(A);
+        excludeNodes(E);
+
+        script.runOnly(C, D, E).allowElections();
+        script.runFor(15 * SECOND);
+
+        assertThat(List.of(C, D, E))
+                .anyMatch(nodeId ->
+                        script.waitForAnswer(script.submitWrite(nodeId)).isAcknowledged());
     }
 
     @Test

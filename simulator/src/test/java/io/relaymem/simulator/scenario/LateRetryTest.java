@@ -21,6 +21,7 @@ import io.relaymem.simulator.model.Requests;
 import io.relaymem.simulator.script.Script;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Request ids whose results are evicted, in both forms and from clients with wrong clocks. */
 class LateRetryTest extends Scenario {
@@ -59,6 +60,15 @@ class LateRetryTest extends Scenario {
 
         assertThat(applyWrite("r1", REMEMBER)).isEqualTo(REQUEST_ID_EXPIRED);
         assertThat(applyWrite(uuid, REMEMBER)).isEqualTo(REQUEST_ID_EXPIRED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only max-fingerprints limits them", withExceptions = AssertionError.class)
+    void idThatNeedsAFingerprintIsRefusedWithoutFreeDiskSpace() {
+        script.getCluster().getNodes().forEach(node -> node.getDisk().setFreeBytes(0));
+        script.runFor(SECOND);
+
+        assertThat(applyWrite("r1", FORGET)).isEqualTo(MEMORY_FULL);
     }
 
     @Test
