@@ -422,6 +422,7 @@ Bugs:
 - [What the correctness fixes cost](cost-of-correctness-fixes.md)
 - [The main job on loopback before 1da26b19](figures-before-1da26b19.md)
 - [Figures of the search types, the quotas and the clients](figures-of-interfaces.md)
+- [Figures of the engine, slot moves, the simulator and chaos](figures-of-internals.md)
 - [The fleet in three zones, on separate machines](fleet-in-three-zones.md)
 - [400 nodes on one machine](fleet-scale.md)
 - [The tail of `fleet-share`: the tools' error and the product's](fleet-share-tail.md)

@@ -53,7 +53,7 @@ passes one array, and a short loop first touches all of its tasks. That takes 83
 apply thread's time.
 
 The cases that runs cannot help did not get worse: single writes take 3.88 against 4.24 µs, and serial writes at `max-memory` 3.33 against 3.60.
-[docs/internals/engine.md](../docs/internals/engine.md#measurements) has the totals.
+[The figures](figures-of-internals.md#writes-and-snapshots) have the totals.
 
 **The leader's lookup.** To keep a retry's text [off the disk](retry-stored-erased-text-again.md), the leader copied and decoded each write's header, and searched two tables under two locks
 that the apply threads also take. Now the submitting thread keeps the latest time in any UUIDv7 that it has submitted or loaded. An id with a later time cannot be known, and skips
