@@ -11,14 +11,9 @@ import java.util.stream.Stream;
 
 /** Delays the JIT compilers of a node whose event loop would wait for them. See journal/cold-start.md and journal/restart-time.md. */
 public final class CompilerOptions {
-    /** For nodes without a core each. */
+    /** For nodes without a core each. A node with its own core would start sooner too, but serve slowly for minutes. */
     private static final int SHARED_CPU_DELAY_FACTOR = 4;
 
-    /** On a machine with one CPU, every compilation before the ports open delays the start. */
-    private static final int SINGLE_CPU_DELAY_FACTOR = 12;
-
-    private static final List<String> SMALL_PROFILED_CODE_OPTIONS =
-            List.of("-XX:C1MaxInlineSize=12", "-XX:C1MaxInlineLevel=3");
     private static final Pattern THRESHOLD_SCALING =
             Pattern.compile("(-XX:CompileCommand=CompileThresholdScaling,.+,)([0-9.]+)");
 
@@ -26,10 +21,6 @@ public final class CompilerOptions {
 
     /** Returns the options that follow those of node-jvm.options, if {@code nodeCount} nodes share {@code cpuCount} CPUs. */
     public static List<String> listOverrides(int nodeCount, int cpuCount) {
-        if (cpuCount == 1) {
-            return Stream.concat(delayOptimization(SINGLE_CPU_DELAY_FACTOR), SMALL_PROFILED_CODE_OPTIONS.stream())
-                    .toList();
-        }
         return nodeCount > cpuCount ? delayOptimization(SHARED_CPU_DELAY_FACTOR).toList() : List.of();
     }
 

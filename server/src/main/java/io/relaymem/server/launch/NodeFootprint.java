@@ -28,11 +28,9 @@ public final class NodeFootprint {
 
     private NodeFootprint() {}
 
-    /** Prints the heap and compiler options of a node that has this process's CPUs and memory, for {@code relaymem node}. */
+    /** Prints the heap options of a node that has this process's CPUs and memory, for {@code relaymem node}. */
     public static void main(String[] userOptions) {
         listHeapOptions(LoopSizing.PROCESS_LOOP_COUNT, readMemoryMib(), List.of(userOptions))
-                .forEach(System.out::println);
-        CompilerOptions.listOverrides(1, Runtime.getRuntime().availableProcessors())
                 .forEach(System.out::println);
     }
 

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class CompilerOptionsTest {
     @ParameterizedTest
-    @CsvSource({"1, 1, 60000, 0.0016666667", "5, 2, 20000, 0.005"})
+    @CsvSource({"5, 1, 20000, 0.005", "5, 2, 20000, 0.005"})
     void optimizationIsDelayedExceptForTheVectorKernels(
             int nodeCount, int cpuCount, int threshold, String kernelScale) {
         assertThat(CompilerOptions.listOverrides(nodeCount, cpuCount))
@@ -21,5 +21,6 @@ final class CompilerOptionsTest {
     @Test
     void nodesWithACpuEachKeepTheDefaults() {
         assertThat(CompilerOptions.listOverrides(5, 5)).isEmpty();
+        assertThat(CompilerOptions.listOverrides(1, 1)).isEmpty();
     }
 }
