@@ -144,9 +144,13 @@ final class SimulatedNetwork implements AutoCloseable {
         }
 
         WriteResult write(String namespace, Change change) {
+            return waitForResult(writeAsync(namespace, change));
+        }
+
+        CompletableFuture<WriteResult> writeAsync(String namespace, Change change) {
             Request request =
                     new WriteRequest(namespace.getBytes(UTF_8), new byte[] {'r'}, List.of(change.toOperation()));
-            return waitForResult(submitRequest(request, WriteResult.class));
+            return submitRequest(request, WriteResult.class);
         }
 
         private <T> CompletableFuture<T> submitRequest(Request request, Class<T> resultType) {

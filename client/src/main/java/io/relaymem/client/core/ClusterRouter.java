@@ -35,6 +35,7 @@ final class ClusterRouter {
     private final CallBacklog writeBacklog = new CallBacklog(leaderQueue);
     private final CallBacklog recallBacklog = new CallBacklog(anyNodeQueue);
     private final LeaderTracker leaders;
+    private @Nullable RemoteNode lastViableLeader;
     private boolean waitsForLeader;
 
     /** Whether the core flushes this router and runs its timers. */
@@ -176,13 +177,17 @@ final class ClusterRouter {
     }
 
     private void sendWrites(long nowNanos) {
-        boolean hasLeader = leaders.findViableLeader(nowNanos) != null;
-        if (!hasLeader) {
+        RemoteNode leader = leaders.findViableLeader(nowNanos);
+        if (leader == null) {
             writeBacklog.releaseAllCalls();
-        } else if (waitsForLeader) {
-            writeBacklog.takeQueuedCalls();
+        } else {
+            // A slow leader may be silent before each batch of replies, and would never get more than the first window.
+            if (waitsForLeader && !leader.equals(lastViableLeader)) {
+                writeBacklog.takeQueuedCalls();
+            }
+            lastViableLeader = leader;
         }
-        waitsForLeader = !hasLeader;
+        waitsForLeader = leader == null;
         if (!writeBacklog.isEmpty()) {
             writeBacklog.releaseCalls(nowNanos);
         }
@@ -361,6 +366,11 @@ final class ClusterRouter {
             hedgePolicy.recordLatency(nowNanos - attempt.sentNanos(), nowNanos);
             planner.recordLatency(call, nowNanos - core.getSubmissionNanos(call), nowNanos);
         }
+    }
+
+    void onWriteAccepted(RemoteNode node, Attempt attempt) {
+        hedgePolicy.recordWriteLatency(core.getNowNanos() - attempt.sentNanos());
+        leaders.onWriteAccepted(attempt.call(), node);
     }
 
     LeaderTracker getLeaders() {

@@ -294,8 +294,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
 
     @Override
     public void onWritten(long sequence, WriteResult result) {
-        Call call = endAttempt(sequence).call();
-        node.getRouter().getLeaders().onWriteAccepted(call, node);
+        Attempt attempt = endAttempt(sequence);
+        Call call = attempt.call();
+        node.getRouter().onWriteAccepted(node, attempt);
         if (core.finishCall(call)) {
             call.callback.onWritten(result);
         }

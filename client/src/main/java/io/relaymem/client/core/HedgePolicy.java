@@ -18,6 +18,7 @@ final class HedgePolicy {
 
     private final TokenBucket budget = new TokenBucket(0.05, 512);
     private final MovingMedian latency = new MovingMedian(MIN_DELAY_NANOS, STEP_DIVISOR);
+    private final MovingMedian writeLatency = new MovingMedian(MIN_DELAY_NANOS, MIN_STEP_DIVISOR);
     private long roundTripNanos;
     private long sampleCount;
     private long lastSampleNanos;
@@ -45,6 +46,10 @@ final class HedgePolicy {
         budget.recordRequest();
     }
 
+    void recordWriteLatency(long latencyNanos) {
+        writeLatency.addSample(latencyNanos);
+    }
+
     long getDelayNanos() {
         return Math.max(
                 Math.max(MEDIAN_MULTIPLE * roundTripNanos, 2 * latency.getValue()),
@@ -57,6 +62,11 @@ final class HedgePolicy {
      */
     long getMaxSilenceNanos() {
         return Math.max(MIN_SILENCE_NANOS, 2 * Math.max(getDelayNanos(), MEDIAN_MULTIPLE * latency.getValue()));
+    }
+
+    /** The same for a node that holds only writes. A saturated leader answers those in batches, a commit apart. */
+    long getMaxWriteSilenceNanos() {
+        return Math.max(getMaxSilenceNanos(), MEDIAN_MULTIPLE * writeLatency.getValue());
     }
 
     /** Returns the latency above which a scan counts as slow. A recall through the barrier takes two round trips. */

@@ -275,7 +275,9 @@ final class RemoteNode {
         }
         long silenceNanos = inFlightCount > 0 ? nowNanos - lastProgressNanos : 0;
         long hedgeDelayNanos = hedgePolicy.getDelayNanos();
-        long maxSilenceNanos = hedgePolicy.getMaxSilenceNanos();
+        long maxSilenceNanos = writeLimit.getInFlightCount() == inFlightCount
+                ? hedgePolicy.getMaxWriteSilenceNanos()
+                : hedgePolicy.getMaxSilenceNanos();
         if ((livenessCheckRequested || silenceNanos > maxSilenceNanos / LIVENESS_CHECK_DELAY_DIVISOR)
                 && !livenessCheckSent) {
             sendLivenessCheck(nowNanos);
