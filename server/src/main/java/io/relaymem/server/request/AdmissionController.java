@@ -84,6 +84,11 @@ final class AdmissionController {
             windowStartNanos = nowNanos;
             windowServedCount = 0;
         }
+        recordUnservedDelay(delayNanos, nowNanos);
+    }
+
+    /** Records a delay without counting it as throughput. Behind a queue that exceeds the timeout, no request is served. */
+    void recordUnservedDelay(long delayNanos, long nowNanos) {
         if (delayNanos < TRIGGER_DELAY_NANOS) {
             delayed = false;
         } else if (!delayed) {

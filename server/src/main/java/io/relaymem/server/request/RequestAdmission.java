@@ -81,6 +81,10 @@ final class RequestAdmission {
         getController(kind).recordDelay(delayNanos, nowNanos);
     }
 
+    void recordUnknownOutcome(PendingWrite write, long nowNanos) {
+        writeController.recordUnservedDelay(nowNanos - write.queuedNanos, nowNanos);
+    }
+
     /**
      * Records that the replica refused {@code request}. If its connection is not being read, the requests in the socket
      * have waited as long, so they are refused at once instead of getting a new deadline each. They do not get

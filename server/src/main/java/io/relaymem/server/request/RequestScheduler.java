@@ -342,6 +342,7 @@ public final class RequestScheduler {
             case WriteOutcome.Refused(Refusal refusal) -> {
                 if (refusal == Refusal.OUTCOME_UNKNOWN) {
                     write.session.order.markUnknownOutcome(write);
+                    admission.recordUnknownOutcome(write, nowNanos);
                 }
                 handleRefusal(write, refusal);
             }

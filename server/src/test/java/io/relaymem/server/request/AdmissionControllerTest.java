@@ -39,6 +39,15 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void shedsWhileEveryRequestTimesOut() {
+        controller.recordUnservedDelay(1_400 * MILLISECOND, nowNanos);
+        assertThat(admitRequest(BUSY_NAMESPACE, 2_000)).isTrue();
+        nowNanos += 500 * MILLISECOND;
+        controller.recordUnservedDelay(1_400 * MILLISECOND, nowNanos);
+        assertThat(admitRequest(BUSY_NAMESPACE, 2_000)).isFalse();
+    }
+
+    @Test
     void keepsEnoughRequestsInFlightForFullThroughput() {
         serveRequests(600, 150);
         IntStream.range(0, 40_000).forEach(index -> controller.removeRequest(BUSY_NAMESPACE));
