@@ -10,13 +10,12 @@ import java.util.concurrent.TimeUnit;
 
 /** Performs a fixed set of requests, untimed. It repeats those that fail, because each must succeed. */
 final class BulkStage extends Stage {
-    private static final int CONCURRENCY = 1_024;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final String purpose;
     private final Iterator<GeneratedRequest> requests;
     private final Deque<Submission> failedSubmissions = new ArrayDeque<>();
+    private final BulkWindow window = new BulkWindow(System.nanoTime());
 
     BulkStage(GeneratorThread thread, String purpose, Iterator<GeneratedRequest> requests) {
         super(thread, thread.driver().selectBulkDriver());
@@ -26,24 +25,28 @@ final class BulkStage extends Stage {
 
     @Override
     boolean issueRequests(long nowNanos) {
-        for (int remaining = failedSubmissions.size(); remaining > 0; remaining--) {
-            Submission failed = failedSubmissions.removeFirst();
-            submitRequest(failed.request, failed.scheduledNanos, nowNanos);
+        for (int remaining = failedSubmissions.size();
+                remaining > 0 && getInFlightCount() < window.getSize();
+                remaining--) {
+            submitRequest(failedSubmissions.removeFirst().request, nowNanos, nowNanos);
         }
-        while (getInFlightCount() + failedSubmissions.size() < CONCURRENCY && requests.hasNext()) {
+        while (getInFlightCount() + failedSubmissions.size() < window.getSize() && requests.hasNext()) {
             submitRequest(requests.next(), nowNanos, nowNanos);
         }
-        return requests.hasNext();
+        return requests.hasNext() || !failedSubmissions.isEmpty();
     }
 
     @Override
     void onSuccess(Submission submission, long nowNanos) {
+        window.recordSuccess(submission.scheduledNanos, nowNanos);
         scheduleIssue(0);
     }
 
     @Override
     void onFailure(Submission submission, ErrorCode code, String message) {
-        if (code.isRetryable() && System.nanoTime() - submission.scheduledNanos < RETRY_TIMEOUT_NANOS) {
+        long nowNanos = System.nanoTime();
+        if (code.isRetryable() && !window.isStalled(nowNanos)) {
+            window.decreaseSize(submission.scheduledNanos, nowNanos);
             failedSubmissions.addLast(submission);
             scheduleIssue(RETRY_DELAY_NANOS);
         } else {
