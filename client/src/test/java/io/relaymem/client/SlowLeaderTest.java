@@ -71,6 +71,23 @@ class SlowLeaderTest {
     }
 
     @Test
+    void unknownOutcomesAlsoShowTheLatency() {
+        String unknownOutcome = "-CLUSTERDOWN OUTCOME_UNKNOWN the write may still commit\r\n";
+        leader.setReply(unknownOutcome);
+        follower.forwardedReply = unknownOutcome;
+        Stream.generate(() -> writeSequentially(1)).limit(100).forEach(_ -> {});
+        network.advanceTime(REPLY_DELAY.multipliedBy(3));
+        follower.forwardedReply = WRITTEN;
+        CompletableFuture<WriteResult> write = writeSequentially(1);
+
+        network.advanceTime(REPLY_DELAY.multipliedBy(5));
+
+        assertThat(write)
+                .as("a write that only a forwarding follower would confirm")
+                .isNotDone();
+    }
+
+    @Test
     void aSilentLeaderIsLeftSoonAfterTheLatencyHasFallen() {
         runClosedLoop(1);
         network.setQueueingDelay(Duration.ZERO);

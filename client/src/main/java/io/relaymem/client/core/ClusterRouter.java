@@ -389,6 +389,9 @@ final class ClusterRouter {
             // The client may have cancelled it.
             return true;
         }
+        if (code == ErrorCode.OUTCOME_UNKNOWN) {
+            hedgePolicy.recordWriteLatency(core.getNowNanos() - attempt.sentNanos());
+        }
         boolean isSlowScan = code == ErrorCode.OVERLOADED
                 && slowNamespaces.recordAttempt(attempt, overtakingNanos, /* served= */ false, core.getNowNanos());
         if (code.isRetryable() && !isSlowScan) {

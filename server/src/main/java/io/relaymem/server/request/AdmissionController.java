@@ -18,6 +18,9 @@ final class AdmissionController {
     /** Two full connections, so that a bulk load gets backpressure instead of refusals. */
     static final int MIN_IN_FLIGHT_LIMIT = 2 * ClientSession.MAX_OPEN_REPLIES;
 
+    /** Applies from a timeout until requests are served again, so that retries cannot lengthen the queue as fast as it drains. */
+    private static final int TIMEOUT_IN_FLIGHT_LIMIT = 256;
+
     private static final int NAMESPACE_BUCKET_COUNT = 4_096;
 
     private final int[] inFlightByBucket = new int[NAMESPACE_BUCKET_COUNT];
@@ -84,11 +87,16 @@ final class AdmissionController {
             windowStartNanos = nowNanos;
             windowServedCount = 0;
         }
-        recordUnservedDelay(delayNanos, nowNanos);
+        updateShedding(delayNanos, nowNanos);
     }
 
-    /** Records a delay without counting it as throughput. Behind a queue that exceeds the timeout, no request is served. */
-    void recordUnservedDelay(long delayNanos, long nowNanos) {
+    /** Records that a request is no longer in flight after {@code delayNanos}, but still queued. See journal/bulk-loads.md. */
+    void recordTimeout(long delayNanos, long nowNanos) {
+        inFlightLimit = TIMEOUT_IN_FLIGHT_LIMIT;
+        updateShedding(delayNanos, nowNanos);
+    }
+
+    private void updateShedding(long delayNanos, long nowNanos) {
         if (delayNanos < TRIGGER_DELAY_NANOS) {
             delayed = false;
         } else if (!delayed) {

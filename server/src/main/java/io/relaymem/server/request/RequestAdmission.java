@@ -82,7 +82,7 @@ final class RequestAdmission {
     }
 
     void recordUnknownOutcome(PendingWrite write, long nowNanos) {
-        writeController.recordUnservedDelay(nowNanos - write.queuedNanos, nowNanos);
+        writeController.recordTimeout(nowNanos - write.queuedNanos, nowNanos);
     }
 
     /**

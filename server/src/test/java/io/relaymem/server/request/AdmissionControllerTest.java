@@ -40,11 +40,15 @@ class AdmissionControllerTest {
 
     @Test
     void shedsWhileEveryRequestTimesOut() {
-        controller.recordUnservedDelay(1_400 * MILLISECOND, nowNanos);
+        IntStream.range(0, 49_000).forEach(index -> controller.removeRequest(BUSY_NAMESPACE));
+        controller.recordTimeout(1_400 * MILLISECOND, nowNanos);
         assertThat(admitRequest(BUSY_NAMESPACE, 2_000)).isTrue();
         nowNanos += 500 * MILLISECOND;
-        controller.recordUnservedDelay(1_400 * MILLISECOND, nowNanos);
+        controller.recordTimeout(1_400 * MILLISECOND, nowNanos);
         assertThat(admitRequest(BUSY_NAMESPACE, 2_000)).isFalse();
+
+        serveRequests(1, 150);
+        assertThat(admitRequest(BUSY_NAMESPACE, 2_000)).isTrue();
     }
 
     @Test
