@@ -1,4 +1,4 @@
-# UNTESTED: this file has never been built or run. docs/install.md describes its use.
+# UNTESTED: this file has never been built or run. docs/guides/install.md describes its use.
 FROM maven:3-eclipse-temurin-25 AS build
 WORKDIR /source
 COPY . .

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Migrates a fleet on this machine under load and faults, and checks every answer. See docs/sizing.md.
+# Migrates a fleet on this machine under load and faults, and checks every answer. See docs/internals/resources.md.
 # Usage: [CLUSTER_COUNT=80] [BASE_PORT=7400] bench/fleet-migration.sh NEW_DIRECTORY RATE [BENCH_OPTION]...
 set -euo pipefail
 

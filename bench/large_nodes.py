@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures three large nodes with four CPUs each under 30,000 writes/s and 30,000 recalls/s.
 
-The steps are a handoff, a restart, the recovery of a wiped node, and a backup. See docs/large-nodes.md.
+The steps are a handoff, a restart, the recovery of a wiped node, and a backup. See docs/internals/resources.md.
 """
 
 import argparse

@@ -5,7 +5,7 @@ Five defects lay in the commands around the protocol, and one of them lost data.
 
 ## Promises
 
-They are from [slot moves](../docs/internals/slot-moves.md), [growing](../docs/growing.md) and [membership](../docs/internals/protocol.md#membership).
+They are from [slot moves](../docs/internals/slot-moves.md), [growing](../docs/guides/grow-and-upgrade.md) and [membership](../docs/internals/protocol.md#membership).
 
 | Promise | Check | Result |
 |---|---|---|

@@ -1,7 +1,7 @@
 # 400 nodes on one machine
 
 **Problem.** 80 clusters must migrate under 280,000 requests/s on 32 cores and 64 GiB: 0.08 of a core and about 140 MiB for each
-process. Every figure here is one run. The tables of results are in `docs/sizing.md`.
+process. Every figure here is one run. The tables of results are in [figures of operations](figures-of-operations.md#80-clusters-on-one-machine).
 
 ## Footprint
 

@@ -57,7 +57,7 @@ Pauses for 1% of the time reach the p99, and the share grows with the rate. 40 M
   large namespaces, and 1.32 at 50 memories each, probably because the index grows by 16 slots. Request ids add up to 0.1. That
   decides at 1 GB and above, and no JVM option changes it.
 
-The results with default settings, also at `1000m`, are in [docs/large-nodes.md](../docs/large-nodes.md#resident-memory).
+The results with default settings, also at `1000m`, are in [figures of operations](figures-of-operations.md#resident-memory).
 
 ## Large batches filled the Java heap
 

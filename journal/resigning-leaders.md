@@ -101,7 +101,7 @@ At 400,000 requests/s on 20 shared vCPUs, close to saturation, no leader resigne
 
 ## A leader that is only somewhat slow
 
-With all 26 cases measured ([the table](../docs/gray-failures.md#measurements)), we varied the strength. One run each, with faults of 7 s:
+With all 26 cases measured ([the table](figures-of-operations.md#gray-failures)), we varied the strength. One run each, with faults of 7 s:
 
 | The leader | Write p99, ms | Resigned |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Tokens, TLS and bad input
 
-Nodes listened only on loopback, because nothing identified a client. Current figures are in docs/security.md.
+Nodes listened only on loopback, because nothing identified a client. The measured tables are in [figures of operations](figures-of-operations.md#tokens-tls-and-bad-input).
 
 ## Tokens (reasoned)
 

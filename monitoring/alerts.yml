@@ -1,4 +1,4 @@
-# Prometheus alert rules. They expect the job "relaymem" and a "cluster" label on each target; see docs/monitoring.md.
+# Prometheus alert rules. They expect the job "relaymem" and a "cluster" label on each target; see docs/guides/monitor.md.
 groups:
   # S1: a paused lease holder resumes
   - name: relaymem-paused-leader

@@ -1,4 +1,4 @@
-# UNTESTED: this file has never been applied. docs/install.md describes its use.
+# UNTESTED: this file has never been applied. docs/guides/install.md describes its use.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: { name: relaymem-NODE_ID }

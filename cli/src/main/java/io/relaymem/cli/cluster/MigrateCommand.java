@@ -46,7 +46,7 @@ public final class MigrateCommand {
         output.printReport(report.json(), TextReports.formatDigests(report));
         if (report.hasDifference()) {
             throw new ClusterException("the state digests differ, which blocks the handoff ("
-                    + report.formatUnresolvedNodes() + "); see docs/migration-runbook.md");
+                    + report.formatUnresolvedNodes() + "); see docs/guides/recover.md");
         }
     }
 

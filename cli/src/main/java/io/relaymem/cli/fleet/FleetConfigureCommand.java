@@ -110,7 +110,7 @@ final class FleetConfigureCommand implements Runnable {
                         .put("cluster_count", map.clusters().size())
                         .put("host_count", hosts.size()),
                 """
-                Wrote the files of %d hosts in %d clusters. Next (see docs/deployment.md):
+                Wrote the files of %d hosts in %d clusters. Next (see docs/guides/deploy.md):
                   1. Copy %s to /etc/relaymem on each HOST.
                   2. On all hosts: relaymem fleet init-node --config /etc/relaymem/node.json
                   3. Then, on all hosts: systemctl enable --now /etc/relaymem/relaymem.service

@@ -2,7 +2,7 @@ package io.relaymem.verification.check;
 
 import java.util.Set;
 
-/** What the project promises. docs/guarantees.md gives the limits of each. */
+/** What the project promises. docs/internals/promises.md gives the limits of each. */
 public enum Promise {
     P1_DURABILITY("P1 Acknowledged writes survive"),
     P2_SINGLE_AUTHORITY("P2 One write authority, one write per index"),
