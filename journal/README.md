@@ -423,6 +423,7 @@ Bugs:
 - [The main job on loopback before 1da26b19](figures-before-1da26b19.md)
 - [Figures of the search types, the quotas and the clients](figures-of-interfaces.md)
 - [Figures of the engine, slot moves, the simulator and chaos](figures-of-internals.md)
+- [Figures of operations](figures-of-operations.md)
 - [The fleet in three zones, on separate machines](fleet-in-three-zones.md)
 - [400 nodes on one machine](fleet-scale.md)
 - [The tail of `fleet-share`: the tools' error and the product's](fleet-share-tail.md)
@@ -455,3 +456,7 @@ Bugs:
 - [Review of the tests that changed after 1da26b19](review-of-tests-after-1da26b19.md)
 - [Review of the tests that changed after 4667dd7f](review-of-tests-after-4667dd7f.md)
 - [Review of the tests that changed after e85a38b3](review-of-tests-after-e85a38b3.md)
+
+## Manual and structure
+
+- [One package for the formats of earlier releases](compat-packages.md)

@@ -141,7 +141,7 @@ combines two runs of earlier code, which loaded a snapshot only after its transf
 | Largest data directory, GB | 0.29 | 4.1 | 14.8 |
 
 - At 4 GB, the snapshot loads at 52% of the disk's read rate. The whole restart reaches 20%, because the measured build spent
-  8 s at both sizes on a longer warm-up. Loading costs about [3 s of CPU time for each GB](../docs/internals/engine.md#writes-and-snapshots), on all cores.
+  8 s at both sizes on a longer warm-up. Loading costs about [3 s of CPU time for each GB](figures-of-internals.md#writes-and-snapshots), on all cores.
 - The transfer and load run at 59% of the disk's write rate, and the whole recovery at 39%.
 - The second in which the follower was killed and its files were deleted exceeded the limits: p99 was 14 and 76 ms at 4 GB. That disk
   also held the other nodes' WALs, and with three nodes every write needs both of those. Separate disks were not measured.
