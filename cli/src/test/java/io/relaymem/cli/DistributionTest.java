@@ -150,7 +150,7 @@ class DistributionTest {
     void relativeLinksOfTheDocumentationResolve() throws IOException {
         Pattern relativeLink = Pattern.compile("]\\(([\\w./-]+)[#)]");
         List<Path> pages = new ArrayList<>(List.of(installation.resolve("README.md")));
-        try (Stream<Path> files = Files.list(installation.resolve("docs"))) {
+        try (Stream<Path> files = Files.walk(installation.resolve("docs"))) {
             files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
         }
         List<Path> targets = new ArrayList<>();
