@@ -39,6 +39,7 @@ import picocli.CommandLine.Model.OptionSpec;
             "  class-archive     Stores the parsed classes, so that nodes start sooner.",
             "Only in a checkout:",
             "  test              Checks the format, lints, and runs all tests.",
+            "  lint              Checks the format, lint and types of all code.",
             "  archive           Builds an archive with its own Java runtime.",
             "  peers             Runs the benchmark against other systems.",
             "%n`relaymem COMMAND --help` describes a command. To begin, run `relaymem demo`."
