@@ -20,7 +20,6 @@
     <dependency>
       <groupId>com.google.errorprone</groupId>
       <artifactId>error_prone_annotations</artifactId>
-      <version>2.50.0</version>
       <scope>provided</scope>
     </dependency>
   </dependencies>

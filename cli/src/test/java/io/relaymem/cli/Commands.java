@@ -49,6 +49,14 @@ final class Commands {
         return LocalCluster.open(directory);
     }
 
+    /** Runs {@code fleet configure}. */
+    static ProgramResult configureFleet(Path hostsFile, Path outputDirectory, String... options) {
+        return runCommand(Stream.concat(
+                        Stream.of("fleet", "configure", "--hosts", hostsFile, "--output", outputDirectory),
+                        Arrays.stream(options))
+                .toArray());
+    }
+
     /** Runs a command in a new process, and kills that shortly after it has printed a line that starts with {@code expectedLine}. */
     static void killCommandAt(String expectedLine, Object... arguments) throws IOException {
         Process process = new ProcessBuilder(buildJavaCommand(arguments))

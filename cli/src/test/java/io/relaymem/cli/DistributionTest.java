@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the contents of the archive outside the checkout, through a symbolic link, with no Java on PATH. */
 class DistributionTest {
@@ -108,6 +110,20 @@ class DistributionTest {
                     .containsExactlyInAnyOrder(expectedModules.split(" "));
             assertThat(forbiddenPackages.split(" "))
                     .noneMatch(prefix -> classNames.stream().anyMatch(name -> name.startsWith(prefix + ".")));
+        }
+    }
+
+    /** The JVM ignores a missing library, as it would be if Maven chose different versions for two modules. */
+    @ParameterizedTest
+    @ValueSource(strings = {"server", "cli", "tools"})
+    void librariesOfTheManifestExist(String module) throws IOException {
+        try (var jar = new JarFile(findJar(module).toFile())) {
+            assertThat(jar.getManifest()
+                            .getMainAttributes()
+                            .getValue("Class-Path")
+                            .split(" "))
+                    .allSatisfy(name ->
+                            assertThat(installation.resolve("lib", name)).isRegularFile());
         }
     }
 

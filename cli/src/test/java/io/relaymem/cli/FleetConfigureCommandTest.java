@@ -158,15 +158,7 @@ class FleetConfigureCommandTest {
     @Test
     void unitWaitsForTheMountOfTheDataDirectory() throws IOException {
         Path hostsFile = Files.write(directory.resolve("hosts.txt"), HOSTS);
-        Commands.runCommand(
-                        "fleet",
-                        "configure",
-                        "--hosts",
-                        hostsFile,
-                        "--output",
-                        directory.resolve("out"),
-                        "--nodes=3",
-                        "--data-dir=/mnt/100% data/node")
+        Commands.configureFleet(hostsFile, directory.resolve("out"), "--nodes=3", "--data-dir=/mnt/100% data/node")
                 .requireOutput();
 
         assertThat(Files.readAllLines(getConfigFile(HOSTS.getFirst()).resolveSibling("relaymem.service")))
@@ -236,15 +228,8 @@ class FleetConfigureCommandTest {
 
     private ProgramResult runConfigure(String hostsText, String outputName, int basePort) throws IOException {
         Path hostsFile = Files.writeString(directory.resolve("hosts.txt"), hostsText);
-        return Commands.runCommand(
-                "fleet",
-                "configure",
-                "--hosts",
-                hostsFile,
-                "--output",
-                directory.resolve(outputName),
-                "--nodes=3",
-                "--base-port=" + basePort);
+        return Commands.configureFleet(
+                hostsFile, directory.resolve(outputName), "--nodes=3", "--base-port=" + basePort);
     }
 
     /** The hosts share one file system here, so each needs its own data and witness directories. */

@@ -110,6 +110,19 @@ class LauncherTest {
     }
 
     @Test
+    void eachCommandRunsFromItsOwnJar() throws IOException {
+        writeFile(jdkDirectory.resolve("bin/java"), "#!/bin/sh\necho \"$*\" | sed 's|.*/relaymem-||'\n");
+        String expectedNode = "server-1.jar io.relaymem.server.NodeMain --config pom.xml";
+
+        assertThat(runCommand("node", "--config", "pom.xml")).isEqualTo(expectedNode);
+        assertThat(runCommand("node", "--config=pom.xml")).isEqualTo(expectedNode);
+        assertThat(runCommand("node", "--config", "--help")).isEqualTo("cli-1.jar node --config --help");
+        assertThat(runCommand("fleet", "status")).isEqualTo("cli-1.jar fleet status");
+        assertThat(runCommand("help", "fleet")).isEqualTo("tools-1.jar help fleet");
+        assertThat(runCommand("chaos")).isEqualTo("tools-1.jar chaos");
+    }
+
+    @Test
     void missingLocaleIsReplacedByUtf8() throws IOException {
         writeFile(jdkDirectory.resolve("bin/java"), "#!/bin/sh\nlocale charmap\n");
 
@@ -145,8 +158,17 @@ class LauncherTest {
         return runLauncher(Map.of());
     }
 
+    private String runCommand(String... arguments) {
+        return runLauncher(Map.of(), List.of(arguments)).requireOutput().strip();
+    }
+
     private ProgramResult runLauncher(Map<String, String> environment) {
-        ProcessBuilder builder = new ProcessBuilder("bash", launcherLink.toString(), "cluster", "two words");
+        return runLauncher(environment, List.of("cluster", "two words"));
+    }
+
+    private ProgramResult runLauncher(Map<String, String> environment, List<String> arguments) {
+        ProcessBuilder builder = new ProcessBuilder("bash", launcherLink.toString());
+        builder.command().addAll(arguments);
         builder.environment().put("JAVA_HOME", temporaryDirectory.toString());
         builder.environment().put("PATH", jdkDirectory.resolve("bin") + File.pathSeparator + System.getenv("PATH"));
         builder.environment().putAll(environment);

@@ -64,16 +64,8 @@ class NodeInitializationTest {
     @BeforeEach
     void configureCluster() throws IOException {
         Path hostsFile = Files.write(directory.resolve("hosts.txt"), List.of("127.0.0.1", "127.0.0.2", "127.0.0.3"));
-        runCommand(
-                        "fleet",
-                        "configure",
-                        "--hosts",
-                        hostsFile,
-                        "--output",
-                        directory.resolve("out"),
-                        "--nodes=3",
-                        "--io-threads=1",
-                        "--base-port=" + basePort)
+        Commands.configureFleet(
+                        hostsFile, directory.resolve("out"), "--nodes=3", "--io-threads=1", "--base-port=" + basePort)
                 .requireOutput();
         NODE_IDS.forEach(nodeId -> attachEmptyDisk(nodeId, "original"));
         SecurityDirectory security = SecurityDirectory.resolveIn(directory.resolve("out"));

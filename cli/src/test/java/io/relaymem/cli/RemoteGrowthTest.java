@@ -140,17 +140,8 @@ class RemoteGrowthTest {
     /** Returns the {@code --command} option. */
     private String startFleet() throws IOException {
         Path hostsFile = Files.write(directory.resolve("old.txt"), OLD_HOSTS);
-        Commands.runCommand(
-                        "fleet",
-                        "configure",
-                        "--hosts",
-                        hostsFile,
-                        "--output",
-                        directory.resolve("out"),
-                        "--nodes=3",
-                        "--io-threads=1",
-                        "--base-port",
-                        basePort)
+        Commands.configureFleet(
+                        hostsFile, directory.resolve("out"), "--nodes=3", "--io-threads=1", "--base-port=" + basePort)
                 .requireOutput();
         Files.createDirectory(directory.resolve("machines"));
         String command = Stream.concat(

@@ -104,15 +104,7 @@ class SpareHostRepairTest {
                 HOSTS.stream()
                         .map(host -> host + " z" + host.substring(host.length() - 1))
                         .toList());
-        Commands.runCommand(
-                        "fleet",
-                        "configure",
-                        "--hosts",
-                        hostsFile,
-                        "--output",
-                        directory.resolve("out"),
-                        "--base-port",
-                        basePort)
+        Commands.configureFleet(hostsFile, directory.resolve("out"), "--base-port=" + basePort)
                 .requireOutput();
         for (String host : HOSTS) {
             // The hosts share one file system here, so each needs its own data directory.
