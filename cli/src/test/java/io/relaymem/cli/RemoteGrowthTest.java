@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.relaymem.admin.support.Polling;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
+import io.relaymem.cli.support.ConfigFiles;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cli.support.TmpfsDirectoryFactory;
@@ -112,6 +113,13 @@ class RemoteGrowthTest {
                 .extracting(FleetCluster::name)
                 .containsExactly("c2");
 
+        ConfigFiles.runWithAnotherClusterId(
+                directory.resolve("out/hosts/127.0.0.4/node.json"),
+                () -> Commands.assertOneLineError(
+                        runCommand("cluster", "add-node", "--host=127.0.0.1", "--node-timeout=1", command),
+                        "127.0.0.4/node.json has cluster_id",
+                        "as after a restore"));
+        assertThat(directory.resolve("out/adding-node-c2.json")).doesNotExist();
         runCommand("cluster", "move-node", "--node=1", "--host=127.0.0.1", command)
                 .requireOutput();
 

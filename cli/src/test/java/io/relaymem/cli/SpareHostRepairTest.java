@@ -6,6 +6,7 @@ import io.relaymem.admin.support.Polling;
 import io.relaymem.api.Credentials;
 import io.relaymem.cli.support.ClusterFixture;
 import io.relaymem.cli.support.Concurrency;
+import io.relaymem.cli.support.ConfigFiles;
 import io.relaymem.cli.support.ProgramResult;
 import io.relaymem.cli.support.ShortWarmup;
 import io.relaymem.cli.support.TmpfsDirectoryFactory;
@@ -69,6 +70,11 @@ class SpareHostRepairTest {
         assertThat(runFleet("repair", "--dry-run").requireOutput()).contains("start node 5", "--spare-hosts");
         assertThat(runFleet("repair", spareOption, "--dry-run").requireOutput())
                 .contains("replace the machine of node 5");
+        ConfigFiles.runWithAnotherClusterId(getConfigFile(HOSTS.get(4)), () -> {
+            ProgramResult result = runFleet("repair", spareOption);
+            assertThat(result.exitCode()).isOne();
+            assertThat(result.output() + result.errorOutput()).contains("as after a restore");
+        });
         assertThat(getConfigFile(SPARE_HOST).getParent()).doesNotExist();
 
         assertThat(runFleet("repair", spareOption).output()).contains("still waits: install and start");

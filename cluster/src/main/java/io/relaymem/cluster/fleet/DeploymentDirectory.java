@@ -1,6 +1,7 @@
 package io.relaymem.cluster.fleet;
 
 import io.relaymem.admin.ClusterException;
+import io.relaymem.admin.NodeStatus;
 import io.relaymem.admin.support.FileLocks;
 import io.relaymem.admin.support.JsonFiles;
 import io.relaymem.cluster.security.SecurityDirectory;
@@ -98,6 +99,21 @@ public record DeploymentDirectory(Path fleetFile) {
             });
         } catch (IOException e) {
             throw ClusterException.fromIoFailure("update " + fleetFile, e);
+        }
+    }
+
+    /** Throws unless the files of {@code host} belong to the cluster of {@code status}. A restore changes a cluster's id. */
+    public void requireSameCluster(String host, NodeStatus status) {
+        String clusterId = readConfig(host).clusterId().toString();
+        if (!clusterId.equals(status.getClusterId())) {
+            throw new ClusterException(
+                    "%s has cluster_id %s, but the running cluster has %s, as after a restore; put that id into the %s of each of its hosts in %s"
+                            .formatted(
+                                    getHostDirectory(host).resolve(CONFIG_FILE_NAME),
+                                    clusterId,
+                                    status.getClusterId(),
+                                    CONFIG_FILE_NAME,
+                                    fleetFile.resolveSibling("hosts")));
         }
     }
 

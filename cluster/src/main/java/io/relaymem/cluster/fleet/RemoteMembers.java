@@ -45,13 +45,15 @@ public record RemoteMembers(RemoteDeployment deployment, String name) implements
         FleetNode peer = cluster.listMembers().getFirst();
         NodeAddress address = new NodeAddress(
                 nodeId, HostsFile.parseHost(List.of(host)).name(), peer.respPort(), peer.httpPort(), peer.peerPort());
-        // Both throw before the cluster changes: for a host that the fleet already has, and without the files of `fleet
-        // configure`.
+        // Both throw before the cluster changes: for a host that the fleet already has, and for absent or outdated
+        // files.
         var _ = FleetMap.readFile(deployment.getFleetFile())
                 .withNodes(
                         name,
                         _ -> cluster.withNode(FleetNode.fromAddress(address)).nodes());
-        var _ = deployment.directory().readConfig(peer.host());
+        deployment
+                .directory()
+                .requireSameCluster(peer.host(), NodeStatus.fromJson(openAdmin().fetchJson("/v1/status")));
         return address;
     }
 
@@ -70,6 +72,7 @@ public record RemoteMembers(RemoteDeployment deployment, String name) implements
             listNode(node);
         }
         if (openAdmin().queryHealth().findStatus(node.id()).isEmpty()) {
+            directory.requireSameCluster(address.host(), status);
             deployment.runAction(RemoteDeployment.Action.JOIN, name, node);
         }
         deployment.distributeMap();

@@ -101,11 +101,13 @@ public final class RemoteMachines implements Machines {
     /** A second announcement would supersede the files of an earlier run, which may be installed already. */
     private void announceMachine(
             ClusterAdmin cluster, ClusterHealth health, int nodeId, String newHost, int latestGeneration) {
-        Path configFile = directory.createHost(cluster.cluster().getNode(nodeId).host(), newHost);
+        String oldHost = cluster.cluster().getNode(nodeId).host();
+        NodeStatus status = health.findBestStatus().orElseThrow();
+        directory.requireSameCluster(oldHost, status);
+        Path configFile = directory.createHost(oldHost, newHost);
         NodeAddress address = NodeConfigFile.readConfig(configFile).getNode(nodeId);
         if (!address.host().equals(newHost) || address.generation() != latestGeneration) {
-            FleetNode peer = cluster.cluster()
-                    .getNode(health.findBestStatus().orElseThrow().node());
+            FleetNode peer = cluster.cluster().getNode(status.node());
             address = new MachineReplacement(newHost, false)
                     .replaceMachine(new AdminClient(peer.host(), peer.httpPort(), cluster.credentials()), configFile);
         }
