@@ -1,7 +1,6 @@
 package io.relaymem.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.relaymem.api.ErrorCode;
 import io.relaymem.api.Futures;
 import io.relaymem.api.HashSlots;
@@ -54,7 +53,7 @@ public final class RelaymemClient implements AutoCloseable {
                 loop -> {
                     ClientCore core = new ClientCore(
                             loop,
-                            NioSocketChannel::new,
+                            ClientChannel::new,
                             new RespProtocol(options),
                             refresher.getClusters(),
                             options,
