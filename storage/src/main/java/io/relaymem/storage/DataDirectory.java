@@ -93,6 +93,14 @@ public record DataDirectory(Disk disk, StorageConfig config) {
         disk.deleteIfExists(resolve(name));
     }
 
+    /** Truncates the file first, so that its blocks are freed in steps that do not delay the WAL's fsyncs. */
+    public void deleteBulkFile(String name) throws IOException {
+        try (DiskFile file = openFile(name, OpenMode.BULK)) {
+            file.truncate(0);
+        }
+        deleteFile(name);
+    }
+
     public void sync() throws IOException {
         disk.syncDirectory(config.dataDirectory());
     }

@@ -15,6 +15,9 @@ final class ThrottledFile extends LocalFile {
     /** A direct write leaves data only in the device's cache. */
     private static final int DIRECT_SYNC_INTERVAL_BYTES = 32 << 20;
 
+    /** A file system can discard the freed blocks at once, which takes up to 20 ms for 16 MiB. */
+    private static final int TRUNCATION_STEP_BYTES = 1 << 20;
+
     private static final long MAX_PAUSE_NANOS = 10_000_000;
 
     private final boolean direct;
@@ -43,9 +46,12 @@ final class ThrottledFile extends LocalFile {
 
     @Override
     public void truncate(long size) throws IOException {
-        long startNanos = System.nanoTime();
-        super.truncate(size);
-        pauseAfterStep(startNanos);
+        for (long remainingBytes = getSize(); remainingBytes > size; ) {
+            remainingBytes = Math.max(size, remainingBytes - TRUNCATION_STEP_BYTES);
+            long startNanos = System.nanoTime();
+            super.truncate(remainingBytes);
+            pauseAfterStep(startNanos);
+        }
     }
 
     private static void pauseAfterStep(long startNanos) {

@@ -66,7 +66,7 @@ final class PartDeleter {
             String name = PartFile.getFileName(fileNumbers.getFirst());
             long size = directory.getFileSize(name);
             if (size <= remainingBytes) {
-                directory.deleteFile(name);
+                directory.deleteBulkFile(name);
                 fileNumbers.removeFirst();
             } else {
                 try (DiskFile file = directory.openFile(name, OpenMode.BULK)) {

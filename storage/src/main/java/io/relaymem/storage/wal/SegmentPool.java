@@ -128,7 +128,7 @@ final class SegmentPool {
                 .filter(number -> number < firstRetainedNumber || number > preparedNumber)
                 .toList();
         for (long number : unused) {
-            if (isManifestStored && tryTask(() -> directory.deleteFile(Segment.getFileName(number)))) {
+            if (isManifestStored && tryTask(() -> directory.deleteBulkFile(Segment.getFileName(number)))) {
                 context.submitHousekeepingTask(() -> continueDeletion(isManifestStored, callback));
                 return;
             }
@@ -170,7 +170,8 @@ final class SegmentPool {
     private void deleteSurplusSegments() throws IOException {
         List<String> released = listReleasedSegments();
         for (String name : released) {
-            if ((released.size() > maxPooledCount || !isReusable(name)) && tryTask(() -> directory.deleteFile(name))) {
+            if ((released.size() > maxPooledCount || !isReusable(name))
+                    && tryTask(() -> directory.deleteBulkFile(name))) {
                 submitOptionalTask(this::deleteSurplusSegments);
                 return;
             }
