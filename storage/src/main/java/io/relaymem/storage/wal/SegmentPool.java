@@ -35,6 +35,7 @@ final class SegmentPool {
     private long firstRetainedNumber;
     private long firstKeptNumber;
     private int maxPooledCount;
+    private int previousReleasedCount;
     private boolean recyclingSuspended;
     private @Nullable ByteBuffer zeros;
 
@@ -79,8 +80,11 @@ final class SegmentPool {
     void releaseSegments(WalManifest manifest, int releasedCount) {
         submitOptionalTask(() -> {
             storeManifest(manifest);
-            // The next interval probably needs as many segments as the last, so the pool shrinks with the load.
-            maxPooledCount = Math.min(releasedCount + 1, limits.maxRecycledSegmentCount());
+            // The pool shrinks with the load. It covers two releases, because a snapshot that the log's size forces
+            // shortens the interval until the node's next turn, but not the following one.
+            int neededCount = Math.max(releasedCount, previousReleasedCount) + 1;
+            maxPooledCount = Math.min(neededCount, limits.maxRecycledSegmentCount());
+            previousReleasedCount = releasedCount;
             context.submitCallback(() -> releaseListener.accept(manifest.firstSegment()));
         });
     }
