@@ -106,20 +106,22 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         return changes;
     }
 
-    void writeBytes(OutputBuffer output) {
+    void writeBytes(OutputBuffer output, boolean hasLargeCommand) {
         delayedAcks.prepareWrite(core.readClock());
         ByteBuf buffer = channel.alloc().ioBuffer(output.getLength());
         var _ = channel.writeAndFlush(
                 buffer.writeBytes(output.getArray(), 0, output.getLength()),
-                output.getLength() < TransferTracker.MIN_UPLOAD_BYTES ? channel.voidPromise() : createUploadPromise());
+                output.getLength() < TransferTracker.MIN_UPLOAD_BYTES
+                        ? channel.voidPromise()
+                        : createUploadPromise(hasLargeCommand));
     }
 
-    private ChannelPromise createUploadPromise() {
+    private ChannelPromise createUploadPromise(boolean hasLargeCommand) {
         long endSequence = window.getNextSequence();
         return channel.newProgressivePromise().addListener(new ChannelProgressiveFutureListener() {
             @Override
             public void operationProgressed(ChannelProgressiveFuture future, long progress, long total) {
-                transfers.recordUpload(endSequence, total, core.readClock());
+                transfers.recordUpload(endSequence, total, hasLargeCommand, core.readClock());
             }
 
             @Override
@@ -131,8 +133,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         });
     }
 
-    boolean isTransferring(long nowNanos) {
-        return transfers.isActive(window.getOldestSequence(), nowNanos);
+    boolean isTransferDelayingReplies(long nowNanos) {
+        return transfers.isDelayingReplies(window.getOldestSequence(), nowNanos);
     }
 
     Optional<Call> findOldestCall() {
@@ -149,7 +151,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Protocol.
         if (ready && oldest == null) {
             return;
         }
-        if (ready && isTransferring(nowNanos)) {
+        if (ready && transfers.isActive(window.getOldestSequence(), nowNanos)) {
             lastTransferNanos = nowNanos;
         }
         long idleNanos = nowNanos - lastTransferNanos;

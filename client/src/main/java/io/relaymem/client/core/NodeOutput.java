@@ -20,6 +20,8 @@ final class NodeOutput {
     /** The available connection to which the commands in {@link #buffer} belong; null while there are none. */
     private @Nullable Connection selected;
 
+    private boolean hasLargeCommand;
+
     NodeOutput(ClientCore core, List<Connection> connections) {
         this.core = core;
         this.connections = connections;
@@ -37,8 +39,9 @@ final class NodeOutput {
         return selected != null;
     }
 
-    /** Requires an available connection, and that the attempt's command ends the buffer. */
-    void addAttempt(Attempt attempt) {
+    /** Requires an available connection, and that the attempt's command, of {@code byteCount}, ends the buffer. */
+    void addAttempt(Attempt attempt, int byteCount) {
+        hasLargeCommand |= byteCount >= TransferTracker.MIN_LARGE_COMMAND_BYTES;
         Connection connection = selectConnection();
         boolean wasBusy = connection.isBusy();
         connection.addAttempt(attempt);
@@ -119,13 +122,14 @@ final class NodeOutput {
     }
 
     private void writeBuffer(Connection connection) {
-        connection.writeBytes(buffer);
+        connection.writeBytes(buffer, hasLargeCommand);
         clearBuffer();
     }
 
     private void clearBuffer() {
         buffer.truncate(0);
         selected = null;
+        hasLargeCommand = false;
     }
 
     /** {@code connection} has become ready, or is no longer full. */

@@ -236,7 +236,7 @@ final class RemoteNode {
         }
         call.inFlightCount++;
         call.lastNode = this;
-        output.addAttempt(attempt);
+        output.addAttempt(attempt, size);
     }
 
     /** Requires a ready connection. */
@@ -269,7 +269,7 @@ final class RemoteNode {
             return;
         }
         for (Connection connection : connections) {
-            if (connection.isTransferring(nowNanos)) {
+            if (connection.isTransferDelayingReplies(nowNanos)) {
                 lastProgressNanos = nowNanos;
             }
         }
@@ -296,7 +296,7 @@ final class RemoteNode {
             if (becameSilent) {
                 connection.resetHedging();
             }
-            if (!connection.isTransferring(nowNanos)) {
+            if (!connection.isTransferDelayingReplies(nowNanos)) {
                 connection.hedgeOverdueCalls(nowNanos - hedgeDelayNanos);
             }
             if (core.getProtocol().cancelsRecalls()) {

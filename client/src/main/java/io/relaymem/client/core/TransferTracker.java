@@ -7,6 +7,9 @@ import java.util.concurrent.TimeUnit;
 final class TransferTracker {
     static final int MIN_UPLOAD_BYTES = 64 << 10;
 
+    /** The node answers smaller commands at short intervals while the rest of their upload arrives. */
+    static final int MIN_LARGE_COMMAND_BYTES = 8 << 10;
+
     /** After each progress, a transfer counts as active for the time that its size takes at 4 Mbit/s, up to a limit. */
     private static final long NANOS_PER_BYTE = 2_000;
 
@@ -16,7 +19,7 @@ final class TransferTracker {
     private static final long MAX_DOWNLOAD_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** The commands before {@code endSequence}, which may take {@code gapNanos} after each progress. */
-    private record Upload(long endSequence, long gapNanos) {}
+    private record Upload(long endSequence, long gapNanos, boolean hasLargeCommand) {}
 
     /** The unanswered uploads. Only the oldest counts, because the socket of a paused node accepts many later ones. */
     private final ArrayDeque<Upload> uploads = new ArrayDeque<>();
@@ -29,9 +32,10 @@ final class TransferTracker {
     }
 
     /** The socket has accepted a part of {@code totalBytes}, which hold the commands before {@code endSequence}. */
-    void recordUpload(long endSequence, long totalBytes, long nowNanos) {
+    void recordUpload(long endSequence, long totalBytes, boolean hasLargeCommand, long nowNanos) {
         if (uploads.isEmpty() || uploads.getLast().endSequence() != endSequence) {
-            uploads.addLast(new Upload(endSequence, Math.min(totalBytes * NANOS_PER_BYTE, MAX_UPLOAD_GAP_NANOS)));
+            uploads.addLast(new Upload(
+                    endSequence, Math.min(totalBytes * NANOS_PER_BYTE, MAX_UPLOAD_GAP_NANOS), hasLargeCommand));
         }
         if (uploads.size() == 1) {
             uploadDeadlineNanos = nowNanos + uploads.getFirst().gapNanos();
@@ -40,6 +44,12 @@ final class TransferTracker {
 
     void recordDownload(int partialBytes, long nowNanos) {
         downloadDeadlineNanos = nowNanos + Math.min(partialBytes * NANOS_PER_BYTE, MAX_DOWNLOAD_GAP_NANOS);
+    }
+
+    /** Returns whether an active transfer explains that no reply arrives. */
+    boolean isDelayingReplies(long oldestSequence, long nowNanos) {
+        return isActive(oldestSequence, nowNanos)
+                && (nowNanos - downloadDeadlineNanos < 0 || uploads.getFirst().hasLargeCommand());
     }
 
     boolean isActive(long oldestSequence, long nowNanos) {
