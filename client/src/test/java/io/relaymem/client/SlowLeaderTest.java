@@ -1,6 +1,7 @@
 package io.relaymem.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.relaymem.api.WriteResult;
 import java.io.IOException;
@@ -56,7 +57,23 @@ class SlowLeaderTest {
     void allWritesStayInFlight() {
         runClosedLoop(5);
 
-        assertThat(network.getElapsedTime()).isLessThan(REPLY_DELAY.multipliedBy(6));
+        assertThat(network.getElapsedTime())
+                .isLessThan(REPLY_DELAY.multipliedBy(5).plusMillis(50));
+    }
+
+    @Test
+    void theSameLeaderGetsAllWaitingWritesAfterItsSilence() {
+        CompletableFuture<WriteResult> firstWrite = writeSequentially(1);
+        network.advanceTime(REPLY_DELAY.minusMillis(10));
+        for (int count = 0; count < CONCURRENT_WRITE_COUNT; count++) {
+            var _ = writeSequentially(1);
+        }
+
+        network.waitForResult(firstWrite);
+        network.advanceTime(Duration.ofMillis(10));
+
+        // A few have gone to the follower, to ask for the leader.
+        assertThat(leader.dataCommands.size()).isGreaterThan(CONCURRENT_WRITE_COUNT - 10);
     }
 
     @Test
@@ -72,19 +89,22 @@ class SlowLeaderTest {
 
     @Test
     void unknownOutcomesAlsoShowTheLatency() {
-        String unknownOutcome = "-CLUSTERDOWN OUTCOME_UNKNOWN the write may still commit\r\n";
-        leader.setReply(unknownOutcome);
-        follower.forwardedReply = unknownOutcome;
-        Stream.generate(() -> writeSequentially(1)).limit(100).forEach(_ -> {});
-        network.advanceTime(REPLY_DELAY.multipliedBy(3));
+        String finalError = "-ERR INVALID_ARGUMENT ends the retries\r\n";
+        leader.replies = () -> leader.dataCommands.size() <= CONCURRENT_WRITE_COUNT
+                ? "-CLUSTERDOWN OUTCOME_UNKNOWN the write may still commit\r\n"
+                : finalError;
+        follower.forwardedReply = finalError;
+        assertThatThrownBy(() -> runClosedLoop(1)).hasMessageContaining("ends the retries");
+        network.advanceTime(REPLY_DELAY.multipliedBy(10));
+        leader.setReply(WRITTEN);
         follower.forwardedReply = WRITTEN;
-        CompletableFuture<WriteResult> write = writeSequentially(1);
+        client.write("u1", Change.forget("m1"));
+        network.advanceTime(REPLY_DELAY);
+        follower.dataCommands.clear();
 
-        network.advanceTime(REPLY_DELAY.multipliedBy(5));
+        runClosedLoop(1);
 
-        assertThat(write)
-                .as("a write that only a forwarding follower would confirm")
-                .isNotDone();
+        assertThat(follower.dataCommands).isEmpty();
     }
 
     @Test
