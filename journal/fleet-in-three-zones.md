@@ -84,3 +84,7 @@ The third row had 5.0 packets a request in all. With 80 clusters for each client
 - `fleet status` took 4.3 to 4.6 s, and called no running node unreachable in two calls.
 - **Leaders resigned 833 times**, 804 of them for [frequent pauses](resigning-leaders.md). All rows above include those transfers. The 16 clusters had run without that trigger, and one machine had shown nothing.
 - After the zone's reboot, it had 4 of the 80 leaders. Nothing balances them without `fleet balance-leaders`.
+
+## 80 clusters again
+
+Three questions remain, and each needs 80 clusters for each client: does the repaired bulk load finish, how does the new client compare side by side with the old ones, and do the leaders stay without the trigger for frequent pauses?
