@@ -164,6 +164,7 @@ Bugs:
 
 ## Connections and flow control
 
+- [Bulk loads into nodes with one CPU](bulk-loads.md)
 - [Order and backpressure in a pipeline](pipelines.md)
 - [10,000 TLS clients reconnect at once](reconnection-storms.md)
 - [Order, backpressure and admission](server-flow-control.md)
@@ -328,7 +329,6 @@ Bugs:
 
 - [Clients took an address for a cluster](client-at-a-reused-address.md)
 - [Client calls outlasted their timeout](client-calls-beyond-their-timeout.md)
-- [Bulk loads into nodes with one CPU](bulk-loads.md)
 - [Two ways in which the client kept itself overloaded](client-overload.md)
 - [A running client took a new cluster for a restore](client-used-a-new-cluster.md)
 - [A node that was cut off hid the majority from clients](isolated-node-hid-the-majority.md)
