@@ -63,7 +63,7 @@ final class CoreEnvironment implements ReplicaListener, StorageListener {
                 .toList();
         applyThreads.forEach(thread -> thread.execute(TimeSlice.EVENT_LOOP::applyToCurrentThread));
         walThread = new WorkerPool("wal", 1, fatalErrorHandler);
-        walThread.execute(TimeSlice.WAL::applyToCurrentThread);
+        walThread.execute(TimeSlice.COMMIT::applyToCurrentThread);
         housekeepingThread = new WorkerPool("housekeeping", 1, fatalErrorHandler);
         snapshotThread = new WorkerPool("snapshot", 1, fatalErrorHandler);
         allocationThread = new WorkerPool("allocation", 1, fatalErrorHandler);

@@ -22,6 +22,7 @@ import io.relaymem.server.http.OperatorEndpoints;
 import io.relaymem.server.loop.DescriptorTable;
 import io.relaymem.server.loop.IoLoop;
 import io.relaymem.server.loop.Sockets;
+import io.relaymem.server.loop.TimeSlice;
 import io.relaymem.server.request.ClientBudget;
 import io.relaymem.server.request.RequestCounters;
 import io.relaymem.server.resp.RespConnection;
@@ -184,6 +185,9 @@ public final class Node implements AutoCloseable {
     /** Starts the event loops and the peer connections. */
     public void connectPeers() {
         loops.getFirst().start(this::runReplicaIteration);
+        if (config.settings().hasDedicatedReplicaLoop()) {
+            loops.getFirst().execute(TimeSlice.COMMIT::applyToCurrentThread);
+        }
         processors.stream().skip(1).forEach(processor -> processor.getLoop().start(processor::runClientIteration));
 
         host.connectPeers();

@@ -18,7 +18,9 @@ import java.util.Map;
 @SuppressWarnings("restricted")
 public enum TimeSlice {
     EVENT_LOOP(500_000),
-    WAL(100_000);
+
+    /** For the threads that every commit passes, so that they also preempt client loops. See journal/write-tail.md. */
+    COMMIT(100_000);
 
     /** The number of sched_setattr, which glibc wraps only from version 2.41. That of sched_getattr is one higher. */
     private static final Map<String, Long> SET_ATTRIBUTES_BY_ARCHITECTURE = Map.of("amd64", 314L, "aarch64", 274L);

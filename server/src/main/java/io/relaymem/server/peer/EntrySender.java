@@ -10,6 +10,7 @@ import io.relaymem.consensus.message.Message;
 import io.relaymem.consensus.port.Transport;
 import io.relaymem.server.clock.MonotonicClock;
 import io.relaymem.server.loop.IoLoop;
+import io.relaymem.server.loop.TimeSlice;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,6 +75,7 @@ public final class EntrySender implements Transport, PeerListener {
             transport.flush();
             return Long.MAX_VALUE;
         });
+        loop.execute(TimeSlice.COMMIT::applyToCurrentThread);
     }
 
     @Override
