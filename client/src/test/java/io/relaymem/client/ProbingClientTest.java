@@ -370,6 +370,24 @@ class ProbingClientTest {
                 .hasSizeGreaterThan(2);
     }
 
+    @Test
+    void aHotNamespaceAvoidsALeaderWithManyUnansweredWrites() {
+        waitUntilAllNodesAreProbed();
+        IntStream.range(0, 300).forEach(_ -> recallIndex("hot"));
+        ScriptedNode leader = nodes.getFirst().server;
+        leader.probeCommands.clear();
+        leader.dataCommands.clear();
+        leader.setReply(ScriptedNode.NO_REPLY);
+        for (int count = 0; count < 40; count++) {
+            var _ = client.writeAsync("u1", Change.forget("m1"));
+        }
+
+        recallTogether(Collections.nCopies(10, "hot"));
+
+        assertThat(leader.dataCommands).hasSize(40).allMatch(command -> command.contains("u1"));
+        assertThat(leader.probeCommands).noneMatch(command -> !isProbe(command) && command.contains("hot"));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2, 1024})
     void recallsOfOneIterationShareProbesAndKeepTheirOwnResults(int pipelineDepth) {

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * fewest. All costs are in units of those.
  */
 final class NodeSelector {
+    /** This many unanswered writes count as one recall, so that hot namespaces avoid a busy leader. See journal/write-tail.md. */
+    private static final int WRITES_PER_RECALL = 4;
+
     private static final int NON_PREFERRED_PENALTY = 8;
     private static final int STALL_PENALTY = 2 * NON_PREFERRED_PENALTY;
     private static final int DISTANCE_PENALTY = 1 << 7;
@@ -91,7 +94,9 @@ final class NodeSelector {
         int lowestLoad = Integer.MAX_VALUE;
         for (int index = 0; index < group.size(); index++) {
             RemoteNode node = group.get(index);
-            int load = node.getRecallLoad() + (node.getHealth().isRecovering(nowNanos) ? RECOVERY_PENALTY : 0);
+            int load = node.getRecallLoad()
+                    + node.getUnansweredWriteCount() / WRITES_PER_RECALL
+                    + (node.getHealth().isRecovering(nowNanos) ? RECOVERY_PENALTY : 0);
             if (load < lowestLoad && node.isResponsive()) {
                 bestIndex = index;
                 lowestLoad = load;

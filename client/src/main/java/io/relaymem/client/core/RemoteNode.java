@@ -123,6 +123,10 @@ final class RemoteNode {
         return throughput.weightCount(recallLimit.getInFlightCount());
     }
 
+    int getUnansweredWriteCount() {
+        return writeLimit.getInFlightCount();
+    }
+
     ConcurrencyLimit getLimit(Call call) {
         if (call.write) {
             return writeLimit;
