@@ -110,6 +110,7 @@ Bugs:
 - [A lagging peer catches up from the WAL](catching-up-from-the-wal.md)
 - [Large nodes and short restarts](large-nodes.md)
 - [The time of a restart](restart-time.md)
+- [The CPU time of nodes with one CPU](one-cpu-regression.md)
 - [Snapshots under sustained writes, and their loading](snapshot-cost.md)
 - [Failing and slow snapshot downloads](snapshot-downloads.md)
 - [Buffered or direct I/O, and background writes](storage-io.md)

@@ -70,6 +70,7 @@ The variants of each group alternated; the noise between minutes is about 1 s.
 
 Higher thresholds for C1 lost although they are as fast: the request warm-up then compiles nothing. The options apply only if the machine, or the affinity of the starting command, has one CPU. A method that runs 1,000 times a second
 is optimized after a minute instead of 5 s, which would cost a short benchmark at a high rate more than the start gains. That cost was not measured.
+It turned out to be 1.8 times the CPU time at 3,500 requests/s, so [cade5362 removed the options](one-cpu-regression.md).
 
 On one vCPU of an idle machine, under 3,500 requests/s of 100 plain clients, which send a third of their recalls to the new node at once:
 
