@@ -294,6 +294,7 @@ Bugs:
 
 - [Host names that change their address](host-names.md)
 - [The archive](packaging.md)
+- [Separate class paths for the node, the operator's commands and the test tools](module-split.md)
 
 Bugs:
 
