@@ -107,5 +107,5 @@ all nodes reported a lack of CPU, and loading the memories timed out at about 70
 
 ## At 800,000 requests/s
 
-[Three runs](../docs/performance.md#the-main-job-on-loopback) of 824588ce all met the recall limit, and two missed the write limit. Before the kill, nearly all seconds had a write p99 of 8 to 14 ms. The second of the kill had 103 to 178 ms, and after the
+[Three runs](figures-of-earlier-commits.md#the-main-job-on-loopback) of 824588ce all met the recall limit, and two missed the write limit. Before the kill, nearly all seconds had a write p99 of 8 to 14 ms. The second of the kill had 103 to 178 ms, and after the
 restart several seconds had 20 to 46 ms. So the restarted node's catch-up, on the disk that all five share, is the next suspect. Single runs of a slightly earlier commit were within the limits at 750,000 (3.6 and 12.1 ms) and 800,000 (4.2 and 12.0 ms).

@@ -63,7 +63,7 @@ When outliers reach 3% of the vectors, the centroids are retrained.
 ## Results
 
 One engine on one vCPU of a busy machine with 32 AMD EPYC (Zen 5) vCPUs, 400 queries, k = 10 unless given. Times are means, of two passes where two are given, and vary by a third.
-[docs/peers.md](../docs/peers.md#approximate-searches) has the comparison with pgvector.
+[docs/peers.md](figures-of-earlier-commits.md#approximate-searches) has the comparison with pgvector.
 
 | Vectors | Exact, µs | Approximate, µs | Recall | Build, s | Index, bytes a vector |
 |---|---|---|---|---|---|

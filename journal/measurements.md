@@ -55,7 +55,7 @@ No higher rate was run, so 500,000 is a lower bound, far below the goal of 1,400
 ## Beside Redis
 
 Machine B, 8 cores, alternately, with at most 0.02% steal time. relaymem was at `aff3704` for `steady` and `point`, and at `440bd0a` for
-the others. [docs/peers.md](../docs/peers.md#results) has the commands and the saturation figures. Each row is one rate search, and
+the others. [docs/peers.md](figures-of-earlier-commits.md#results) has the commands and the saturation figures. Each row is one rate search, and
 each entry is "thousands of requests/s: recall p99 / write p99", in ms.
 
 | Workload | System | Probes of 4 s | Confirmations |
@@ -94,7 +94,7 @@ Machine A, 32 cores: `./relaymem simulate --seed 1 --seeds N --threads 32`.
 
 ## Final runs
 
-These `main-job` runs of e738091 are not in [docs/performance.md](../docs/performance.md). None had a wrong answer.
+These `main-job` runs of e738091 are not in [docs/performance.md](figures-of-earlier-commits.md). None had a wrong answer.
 
 | Machine | Requests/s | Recall p99, ms | Remark |
 |---|---|---|---|

@@ -6,7 +6,7 @@
 A deployed node has its own cores. It also got one event loop on any machine, because only `cluster up` chose more.
 
 All runs used 32 AMD EPYC vCPUs, with five CPUs and four loops for each node. Each figure is **one run**, and none had a wrong answer.
-[Performance](../docs/performance.md) defines the short `main-job`. `steady` ran for 8 s after 12 s of warm-up.
+[Performance](figures-of-earlier-commits.md) defines the short `main-job`. `steady` ran for 8 s after 12 s of warm-up.
 
 ## Each removal
 
@@ -64,7 +64,7 @@ which knows the cgroup's limits. The JVM's percentage options were not used, bec
 
 ## The result of all changes together
 
-[Performance](../docs/performance.md) has the series against f513f7e. Two regressions remain, and neither was profiled:
+[Performance](figures-of-earlier-commits.md) has the series against f513f7e. Two regressions remain, and neither was profiled:
 
 - At 700,000 requests/s on loopback, recall p99 is 12 ms against 5.5 to 8.6. On 9dd3841, before the client's probe backoff (3dd762a), it was 158 ms.
 - With 2 ms at 35,000 requests/s, 850 recalls took the barrier on 9dd3841, and 16,131 and 17,176 on 14caac1. That is 0.9% of them, and p99 rose from

@@ -80,7 +80,7 @@ ec02b2e1 has these changes, the [client's](client-batches.md) and the [engine's]
 
 The run that missed had one second of 115 ms, 3 s after the restart began and without an event; its cause is not known. The nodes compute for 13 of their 25 cores; the rest of the time they wait for requests and for each other.
 
-[Performance](../docs/performance.md#the-main-job-on-loopback) also has 280,000 requests/s, `write-only` and `many-clients`. The last still takes 7 to 28% more CPU time than in the release, in pairs whose steal time differed.
+[Performance](figures-of-earlier-commits.md#the-main-job-on-loopback) also has 280,000 requests/s, `write-only` and `many-clients`. The last still takes 7 to 28% more CPU time than in the release, in pairs whose steal time differed.
 
 `fleet-share` for 30 s, one run each, shortly before that commit:
 

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Prints the latency of filters, counts and namespace listings over both protocols, for docs/operation-speed.md. The only
+ * Prints the latency of filters, counts and namespace listings over both protocols. The only
  * argument is the directory of a running cluster without tokens or TLS, which it fills.
  */
 final class QueryBenchmark {

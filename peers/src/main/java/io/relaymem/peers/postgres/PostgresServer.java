@@ -14,7 +14,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Starts and reaches PostgreSQL with pgvector. docs/peers.md explains the settings. */
+/** Starts and reaches PostgreSQL with pgvector. See docs/internals/peers.md. */
 public final class PostgresServer {
     public static final String NAME = "PostgreSQL 18 with pgvector 0.8.1";
 

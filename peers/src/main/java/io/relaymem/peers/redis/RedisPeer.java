@@ -18,7 +18,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Redis or Valkey as one primary and four replicas, and a picocli mixin. docs/peers.md explains the settings. */
+/** Redis or Valkey as one primary and four replicas, and a picocli mixin. See docs/internals/peers.md. */
 public final class RedisPeer implements Peer {
     private static final int PRIMARY_INDEX = 0;
 
