@@ -457,6 +457,7 @@ Bugs:
 - [A second check of three limits](remaining-limits-review.md)
 - [Bugs found by reading the code](review-bugs.md)
 - [Review of the changed tests](review-of-changed-tests.md)
+- [Review of the changes after 11c360d9](review-of-the-last-changes.md)
 - [Review of the tests that changed after 1da26b19](review-of-tests-after-1da26b19.md)
 - [Review of the tests that changed after 4667dd7f](review-of-tests-after-4667dd7f.md)
 - [Review of the tests that changed after e85a38b3](review-of-tests-after-e85a38b3.md)
