@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CpuStarvationDetectorTest {
     private final CpuStarvationDetector detector = new CpuStarvationDetector(/* processorCount= */ 4);
@@ -56,6 +57,19 @@ class CpuStarvationDetectorTest {
         }
 
         assertThat(detector.isStarved()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only consecutive windows with pauses count", withExceptions = AssertionError.class)
+    void pauseOf100MsInEverySecondIsStarvation() {
+        boolean wasStarved = false;
+        for (int count = 0; count < 600; count++) {
+            boolean isPaused = count % 10 == 0;
+            addInterval(100, isPaused ? 100 : 0, isPaused ? 0 : 30, 1, 300);
+            wasStarved |= detector.isStarved();
+        }
+
+        assertThat(wasStarved).isTrue();
     }
 
     @Test

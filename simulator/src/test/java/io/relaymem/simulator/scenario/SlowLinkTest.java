@@ -2,6 +2,7 @@ package io.relaymem.simulator.scenario;
 
 import static io.relaymem.consensus.log.Layer.LEGACY;
 import static io.relaymem.consensus.log.Layer.RAFT;
+import static io.relaymem.simulator.event.EventQueue.MILLISECOND;
 import static io.relaymem.simulator.event.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,10 +102,53 @@ class SlowLinkTest extends Scenario {
         }
         script.runFor(SECOND);
 
-        boolean isReplaced = IntStream.of(B, C, D, E)
-                .anyMatch(nodeId -> getNode(nodeId).getView().acceptsWrites());
+        boolean isReplaced = hasOtherLeaderThanA();
         script.runFor(30 * SECOND);
         assertThat(isReplaced).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "each queued append restarts the election timer", withExceptions = AssertionError.class)
+    void queuedAppendsOfALeaderThatSteppedDownDelayNoElection() {
+        script.enterRaftPhase(A);
+        limitLinksFrom(A);
+        script.allowElections();
+        // Each append takes 50 ms on the link, which is less than the election timeout.
+        for (int count = 0; count < 200; count++) {
+            script.getCluster().submitWrite(A, createWriteOfSize(BYTES_PER_SECOND / 20), false);
+            script.runFor(5 * MILLISECOND);
+        }
+        script.runUntil("the leader steps down", () -> !getNode(A).isLeader(RAFT));
+
+        script.runFor(2 * SECOND);
+
+        boolean isReplaced = hasOtherLeaderThanA();
+        script.runFor(30 * SECOND);
+        assertThat(isReplaced).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no node compares the round trips of the links", withExceptions = AssertionError.class)
+    void leaderWhoseLinksAllHaveALongDelayIsReplaced() {
+        script.enterRaftPhase(A);
+        script.getNetwork().interceptMessages(packet -> {
+            boolean isDelayed = packet.sender() == A || packet.receiver() == A;
+            if (isDelayed) {
+                script.getCluster()
+                        .getEvents()
+                        .scheduleEvent(
+                                50 * MILLISECOND, () -> script.getNetwork().deliverPacket(packet));
+            }
+            return isDelayed;
+        });
+        script.allowElections();
+
+        for (int count = 0; count < 100; count++) {
+            script.submitWrite(A);
+            script.runFor(100 * MILLISECOND);
+        }
+
+        assertThat(hasOtherLeaderThanA()).isTrue();
     }
 
     @Test
@@ -307,6 +351,11 @@ class SlowLinkTest extends Scenario {
         }
     }
 
+    private boolean hasOtherLeaderThanA() {
+        return IntStream.of(B, C, D, E)
+                .anyMatch(nodeId -> getNode(nodeId).getView().acceptsWrites());
+    }
+
     private void limitLinksFrom(int senderId) {
         IntStream.rangeClosed(A, E)
                 .forEach(nodeId -> script.getNetwork().limitLinkRate(senderId, nodeId, BYTES_PER_SECOND));
@@ -321,9 +370,13 @@ class SlowLinkTest extends Scenario {
     }
 
     private WriteRequest createLargeWrite() {
+        return createWriteOfSize(LARGE_TEXT_BYTES);
+    }
+
+    private WriteRequest createWriteOfSize(int textBytes) {
         return Requests.createWrite(
                 Script.NAMESPACE,
                 script.getCluster().generateRequestId(),
-                Requests.createRemember("large", "x".repeat(LARGE_TEXT_BYTES), Operation.NO_TTL));
+                Requests.createRemember("large", "x".repeat(textBytes), Operation.NO_TTL));
     }
 }
