@@ -110,7 +110,6 @@ Bugs:
 - [A lagging peer catches up from the WAL](catching-up-from-the-wal.md)
 - [Large nodes and short restarts](large-nodes.md)
 - [The time of a restart](restart-time.md)
-- [The CPU time of nodes with one CPU](one-cpu-regression.md)
 - [Snapshots under sustained writes, and their loading](snapshot-cost.md)
 - [Failing and slow snapshot downloads](snapshot-downloads.md)
 - [Buffered or direct I/O, and background writes](storage-io.md)
@@ -202,6 +201,7 @@ Bugs:
 - [The CPU of an idle node](idle-cpu.md)
 - [Which loop serves a connection](loop-balancing.md)
 - [CPU at mean load](mean-load-cpu.md)
+- [The CPU time of nodes with one CPU](one-cpu-regression.md)
 - [Removing what served five nodes on one host](one-host-removals.md)
 - [Four full loops beside two free cores](overflow-thread.md)
 - [The cost of a recall on its loop](recall-cost.md)
@@ -210,6 +210,7 @@ Bugs:
 - [Peer connections](server-peer-transport.md)
 - [Threads of a node on many cores](threads.md)
 - [The write path](write-path.md)
+- [The write tail after a restart, and under heavy writes](write-tail.md)
 
 Bugs:
 
@@ -294,7 +295,6 @@ Bugs:
 
 - [Host names that change their address](host-names.md)
 - [The archive](packaging.md)
-- [Separate class paths for the node, the operator's commands and the test tools](module-split.md)
 
 Bugs:
 
@@ -457,11 +457,12 @@ Bugs:
 - [A second check of three limits](remaining-limits-review.md)
 - [Bugs found by reading the code](review-bugs.md)
 - [Review of the changed tests](review-of-changed-tests.md)
-- [Review of the changes after 11c360d9](review-of-the-last-changes.md)
 - [Review of the tests that changed after 1da26b19](review-of-tests-after-1da26b19.md)
 - [Review of the tests that changed after 4667dd7f](review-of-tests-after-4667dd7f.md)
 - [Review of the tests that changed after e85a38b3](review-of-tests-after-e85a38b3.md)
+- [Review of the changes after 11c360d9](review-of-the-last-changes.md)
 
-## Manual and structure
+## Structure of the code and the manual
 
 - [One package for the formats of earlier releases](compat-packages.md)
+- [Separate class paths for the node, the operator's commands and the test tools](module-split.md)
