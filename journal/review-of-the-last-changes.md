@@ -10,7 +10,7 @@ It looked for lost data, wrong answers, a definite error for a write that may st
 |---|---|---|
 | Files are truncated before their deletion (4a15486b) | An open descriptor used to keep a deleted file readable. A reader of a small part could now see its end. | The engine closes its fingerprint runs under their monitor before a snapshot's parts are deleted. Transfers read on the deleter's executor, and WAL reads on the pool's. Nothing creates hard links. |
 | The same | A crash leaves a partly truncated segment. | The manifest that releases it is stored first, and the pool checks a segment's size before it reuses it. |
-| Shedding while writes time out (d1dd50fd, 0493c26f) | A retry gets `OVERLOADED` although the first attempt may commit. | The node refuses before it submits the attempt. The Java and TypeScript clients remember the earlier `OUTCOME_UNKNOWN`, and report that. |
+| Shedding while writes time out (d1dd50fd, 0493c26f) | A retry gets `OVERLOADED` although the first attempt may commit. | The node refuses before it submits the attempt. The Java, Python and TypeScript clients remember the earlier `OUTCOME_UNKNOWN`, and report that. |
 | The same | The limit of 256 writes outlasts the overload. | A served write restores it within 100 ms, and it applies only while the node sheds. |
 | A slow leader may be silent for longer (924bf8e3) | After many timeouts, a client stays on a paused leader. | It does, but its connections close after 3 s, and about 20 fast replies restore the limit of 100 ms. |
 | The bulk load's window (6cf2e321) | A request that always fails is repeated for ever. | The stage ends 30 s after its last success. It is untimed, and every request must still succeed. |
@@ -24,6 +24,11 @@ POM, and omits only `tools`, which has no sources.
 The new tests with random choices passed when repeated: those of `SlowLeaderTest` 60 times each, and the one of a hot namespace beside a busy
 leader 500 times. `ReferenceTest` reads node 1, whatever its role; a leader and its followers had the same metrics and status fields. A failed
 step of the simulator is no `AssertionError`, so it cannot satisfy the new tests that are expected to fail.
+
+`ZoneCommandTest` failed when the whole suite ran on two CPUs: a drained node answered a request. The client is meant to use such a node while all
+others are silent for 100 ms. Pausing the two other nodes for 200 ms reproduced that in 3 of 3 samples, and none of 9 samples without a pause
+had it. The test now accepts such a sample only within a second of a request that took 100 ms, and still needs a sample in which only the leader
+is busy. `LowRateClientTest` checks the fallback and its end in simulated time.
 
 ## Manual
 

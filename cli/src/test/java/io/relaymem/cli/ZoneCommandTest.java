@@ -63,6 +63,13 @@ class ZoneCommandTest {
     @BeforeEach
     void assignZones() {
         fleet.getClusters().forEach(member -> member.waitUntilServing(TIMEOUT));
+        // A failed test may have left a zone drained.
+        for (LocalCluster member : fleet.getClusters()) {
+            member.getNodeIds()
+                    .forEach(nodeId -> member.getAdmin(nodeId)
+                            .post("/v1/zones", "{\"drained_zones\":[]}")
+                            .requireSuccess());
+        }
         runFleet("up", "--zones=a, b,c").requireOutput();
     }
 
@@ -140,11 +147,16 @@ class ZoneCommandTest {
             assertThat(drain.requireOutput()).containsPattern("\na +2 +0 +yes");
             assertThat(drain.errorOutput()).doesNotContain("still answers requests");
             int leaderId = cluster.waitForLeader(TIMEOUT);
-            Polling.waitUntil("a sample in which the load has not paused", TIMEOUT, () -> {
+            Polling.waitUntil("a sample with requests on the leader and none on the drained node", TIMEOUT, () -> {
+                // A drained node may answer a request a little after the stall that sent it there.
+                long sinceNanos = System.nanoTime() - Duration.ofSeconds(1).toNanos();
                 List<String> busyNodes = IdleNodes.waitUntilIdle(
                         Map.of("drained", cluster.getAdmin(1), "leader", cluster.getAdmin(leaderId)), Duration.ZERO);
-                assertThat(busyNodes).doesNotContain("drained");
-                return busyNodes.contains("leader");
+                // The client must use the drained node while the others are silent.
+                if (!load.hasStalledSince(sinceNanos)) {
+                    assertThat(busyNodes).doesNotContain("drained");
+                }
+                return busyNodes.equals(List.of("leader"));
             });
             load.waitForWrites();
         }

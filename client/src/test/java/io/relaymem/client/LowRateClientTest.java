@@ -118,6 +118,26 @@ class LowRateClientTest {
     }
 
     @Test
+    void aDrainedZoneServesOnlyWhileTheOthersAreSilent() {
+        setDrainedZones("a,b");
+        SimulatedNetwork.Client client = connectFromZone("c");
+        assertThat(listServingNodes(client)).containsOnly(3L);
+
+        String reply = "*3\r\n:3\r\n$-1\r\n*0\r\n";
+        nodes.get(2).replies = () -> {
+            network.delayReply(Duration.ofMillis(300));
+            return reply;
+        };
+        assertThat(client.recall("u1", Query.get("m1")).index()).isNotEqualTo(3);
+
+        nodes.get(2).setReply(reply);
+        network.advanceTime(Duration.ofSeconds(1));
+        nodes.forEach(node -> node.dataCommands.clear());
+        assertThat(listServingNodes(client)).containsOnly(3L);
+        assertThat(nodes).filteredOn(node -> !node.dataCommands.isEmpty()).hasSize(1);
+    }
+
+    @Test
     void aSlowRecallIsNotHedgedToADrainedZone() {
         setDrainedZones("a,b");
         SimulatedNetwork.Client client = connectFromZone("c");

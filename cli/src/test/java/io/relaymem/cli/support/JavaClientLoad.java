@@ -9,9 +9,11 @@ import io.relaymem.client.ClientOptions;
 import io.relaymem.client.Memory;
 import io.relaymem.client.RelaymemClient;
 import io.relaymem.cluster.LocalCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 
 /** Threads that each write through one Java client and read their write back. Any error of the client is a failure. */
@@ -19,8 +21,17 @@ public final class JavaClientLoad implements AutoCloseable {
     private static final int THREAD_COUNT = 8;
     private static final int PROGRESS_WRITE_COUNT = 50;
 
+    /** The shortest time without a reply after which the client avoids a node. */
+    private static final long STALL_NANOS = Duration.ofMillis(100).toNanos();
+
     private final RelaymemClient client;
     private final AtomicLong writeCount = new AtomicLong();
+    private final long startNanos = System.nanoTime();
+
+    /** When each thread sent its current request, relative to {@link #startNanos}. */
+    private final AtomicLongArray sentNanos = new AtomicLongArray(THREAD_COUNT);
+
+    private final AtomicLong lastStallEndNanos = new AtomicLong();
     private final List<CompletableFuture<Long>> threads;
     private volatile boolean closed;
 
@@ -29,7 +40,7 @@ public final class JavaClientLoad implements AutoCloseable {
         client = RelaymemClient.connect(
                 ClientOptions.DEFAULTS.withCredentials(cluster.getCredentials()), node.formatRespAddress());
         threads = IntStream.range(0, THREAD_COUNT)
-                .mapToObj(index -> Concurrency.callAsynchronously(() -> sendRequests("java-client-" + index)))
+                .mapToObj(index -> Concurrency.callAsynchronously(() -> sendRequests(index)))
                 .toList();
     }
 
@@ -42,6 +53,21 @@ public final class JavaClientLoad implements AutoCloseable {
         });
     }
 
+    /** Returns whether a request that took {@link #STALL_NANOS} or more is pending, or has ended since {@code sinceNanos}. */
+    public boolean hasStalledSince(long sinceNanos) {
+        long nowNanos = System.nanoTime() - startNanos;
+        return IntStream.range(0, THREAD_COUNT).anyMatch(index -> nowNanos - sentNanos.get(index) >= STALL_NANOS)
+                || lastStallEndNanos.get() >= sinceNanos - startNanos;
+    }
+
+    private void recordReply(int threadIndex) {
+        long nowNanos = System.nanoTime() - startNanos;
+        if (nowNanos - sentNanos.get(threadIndex) >= STALL_NANOS) {
+            lastStallEndNanos.accumulateAndGet(nowNanos, Math::max);
+        }
+        sentNanos.set(threadIndex, nowNanos);
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -51,12 +77,15 @@ public final class JavaClientLoad implements AutoCloseable {
     }
 
     /** Each write requires the version of the previous one, so a lost or repeated write is an error too. */
-    private long sendRequests(String namespace) {
+    private long sendRequests(int threadIndex) {
+        String namespace = "java-client-" + threadIndex;
         long version = 0;
         while (!closed) {
             version = client.write(namespace, Change.remember("m", "text").ifVersion(version))
                     .index();
+            recordReply(threadIndex);
             assertThat(client.get(namespace, "m").map(Memory::version)).contains(version);
+            recordReply(threadIndex);
             writeCount.incrementAndGet();
         }
         return version;
