@@ -369,6 +369,7 @@ Bugs:
 ## MCP server and agent frameworks
 
 - [A LangGraph store on namespaces with one vector for each memory](langgraph-store.md)
+- [The LangGraph store and the asyncio client against their targets](langgraph-and-asyncio-targets.md)
 - [Embedding text for the MCP server](mcp-embedding.md)
 - [Repeats, stale vectors and reindexing in the MCP server](mcp-integrity.md)
 - [The MCP server: the current revision, noisy endpoints, and a reindex without state](mcp-stateless-reindex.md)
