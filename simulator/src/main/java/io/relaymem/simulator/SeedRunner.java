@@ -6,6 +6,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /** Runs consecutive seeds in parallel. Each seed runs on one thread, so the thread count changes no result. */
@@ -14,16 +15,27 @@ public final class SeedRunner {
 
     private SeedRunner() {}
 
-    /** Runs {@code seedCount} seeds from {@code firstSeed}. {@code progressOutput} periodically receives the totals. */
+    /**
+     * Passes {@code seedCount} seeds from {@code firstSeed} to {@code simulation}. {@code progressOutput} receives each
+     * failure at once, and the totals periodically.
+     */
     public static SimulationReport runSeeds(
-            long firstSeed, long seedCount, int threadCount, Consumer<String> progressOutput) {
+            LongFunction<RandomRun.Result> simulation,
+            long firstSeed,
+            long seedCount,
+            int threadCount,
+            Consumer<String> progressOutput) {
         SimulationReport report = new SimulationReport();
         AtomicLong nextOffset = new AtomicLong();
         Runnable worker = () -> {
             for (long offset = nextOffset.getAndIncrement();
                     offset < seedCount;
                     offset = nextOffset.getAndIncrement()) {
-                long finishedCount = report.addResult(RandomRun.runSeed(firstSeed + offset));
+                RandomRun.Result result = simulation.apply(firstSeed + offset);
+                if (result.failure() != null) {
+                    progressOutput.accept(SimulationReport.formatFailure(result.seed(), result.failure()));
+                }
+                long finishedCount = report.addResult(result);
                 if (finishedCount % PROGRESS_INTERVAL_SEEDS == 0 && finishedCount < seedCount) {
                     progressOutput.accept(report.formatTotals());
                 }

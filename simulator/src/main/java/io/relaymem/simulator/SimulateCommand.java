@@ -59,7 +59,7 @@ public final class SimulateCommand implements Callable<Integer> {
         PrintWriter errorOutput = command.commandLine().getErr();
         SimulationReport report = trace
                 ? traceSeed(seed, json ? errorOutput : output)
-                : SeedRunner.runSeeds(seed, count, threadCount, errorOutput::println);
+                : SeedRunner.runSeeds(RandomRun::runSeed, seed, count, threadCount, errorOutput::println);
         output.println(json ? report.formatJson() : report.formatText());
         return report.getFailureCount() == 0 ? 0 : 1;
     }

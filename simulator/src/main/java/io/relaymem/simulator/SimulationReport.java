@@ -47,9 +47,13 @@ public final class SimulationReport {
         StringBuilder text = new StringBuilder("Seeds that reached each state:\n");
         seedCountByState.forEach((state, count) -> text.append(String.format(
                 Locale.ROOT, "  %-44s %,10d %6.2f%%%n", getName(state), count, 100.0 * count / seedCount)));
-        failureBySeed.forEach((seed, failure) ->
-                text.append("FAILED seed " + seed + ": " + failure + "\n  replay: " + getReplayCommand(seed) + "\n"));
+        failureBySeed.forEach(
+                (seed, failure) -> text.append(formatFailure(seed, failure)).append('\n'));
         return text.append(formatTotals()).toString();
+    }
+
+    static String formatFailure(long seed, Throwable failure) {
+        return "FAILED seed " + seed + ": " + failure + "\n  replay: " + getReplayCommand(seed);
     }
 
     synchronized String formatTotals() {

@@ -3,6 +3,7 @@ package io.relaymem.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.relaymem.simulator.coverage.RareState;
+import io.relaymem.simulator.random.RandomRun;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -13,8 +14,8 @@ class RandomSeedsTest {
 
     @Test
     void fixedSeedsPassAndReachEveryRareState() {
-        SimulationReport report =
-                SeedRunner.runSeeds(1, SEED_COUNT, Runtime.getRuntime().availableProcessors(), _ -> {});
+        SimulationReport report = SeedRunner.runSeeds(
+                RandomRun::runSeed, 1, SEED_COUNT, Runtime.getRuntime().availableProcessors(), _ -> {});
 
         assertThat(report.getFailureCount()).withFailMessage(report::formatText).isZero();
         assertThat(report.getCoverage()).doesNotContainValue(0L);

@@ -10,6 +10,9 @@ import io.relaymem.simulator.random.RandomRun;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +60,21 @@ class SimulateCommandTest {
 
         assertThat(report.getFailureCount()).isOne();
         assertThat(report.formatText()).contains("SingleHistory: fork", "./relaymem simulate --seed 42 --trace");
+    }
+
+    @Test
+    void printsAFailureBeforeTheNextSeedRuns() {
+        List<String> events = new ArrayList<>();
+        LongFunction<RandomRun.Result> simulation = seed -> {
+            events.add("run " + seed);
+            Throwable failure = seed == 2 ? new InvariantViolation("SingleHistory", "fork") : null;
+            return new RandomRun.Result(seed, failure, 0, 0, 0, new Coverage());
+        };
+
+        SeedRunner.runSeeds(simulation, /* firstSeed= */ 1, /* seedCount= */ 3, /* threadCount= */ 1, events::add);
+
+        assertThat(events).hasSize(4).startsWith("run 1", "run 2").endsWith("run 3");
+        assertThat(events.get(2)).contains("FAILED seed 2", "SingleHistory: fork", "--seed 2 --trace");
     }
 
     private int runCommand(String arguments) {
