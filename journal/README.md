@@ -402,6 +402,7 @@ Bugs:
 - [Showing that the safety tests can fail](scenarios-and-mutations.md)
 - [Gray failures in the random runs](simulated-gray-failures.md)
 - [Bugs that random runs found](simulator-bugs.md)
+- [A hung disk in the compaction before a snapshot offer](hung-compaction-before-an-offer.md)
 - [The design of the simulator](simulator.md)
 
 Bugs:

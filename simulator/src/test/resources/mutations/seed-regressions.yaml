@@ -8,6 +8,14 @@
       from: "probeDiskIfDue(nowNanos);"
       to: ""
 
+- name: hung_compaction_ignored
+  rule: A leader whose disk hangs in the compaction that delays a snapshot offer steps down
+  test: scenario.CompactionTest#leaderWhoseDiskHangsInTheCompactionBeforeAnOfferIsReplaced
+  edits:
+    - in: consensus.snapshot.Snapshots
+      from: "!compaction.isRequiredAndAwaitingDisk()"
+      to: "true"
+
 - name: hung_disk_grants_pre_vote
   rule: A node whose fsync is stalled grants no pre-vote
   test: scenario.SeedRegressionTest#nodeWithAHungDiskGrantsNoPreVote

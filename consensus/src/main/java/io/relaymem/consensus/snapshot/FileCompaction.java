@@ -107,6 +107,11 @@ final class FileCompaction {
         return step != Step.IDLE;
     }
 
+    /** Returns whether a disk operation delays the compaction that {@link #requireErasedIndex} has made due. */
+    boolean isRequiredAndAwaitingDisk() {
+        return erasedIndex < requiredErasedIndex && (step == Step.SWITCHING_SEGMENTS || step == Step.DELETING_FILES);
+    }
+
     /** Returns whether a full snapshot of the applied state would let the compaction continue. */
     boolean needsSnapshot() {
         return step == Step.AWAITING_SNAPSHOT && hasAppliedOldSegments() && !server.hasReader(context.getNowNanos());

@@ -225,9 +225,13 @@ public final class Snapshots implements StorageCommands {
         return "index=" + snapshot.metadata().getClientIndex() + " bytes=" + snapshot.byteCount();
     }
 
-    /** Writing or loading a snapshot can take any time, so only an fsync reveals that the disk hangs meanwhile. */
+    /**
+     * Writing or loading a snapshot can take any time, as can the compaction that delays an offer, so only an fsync
+     * reveals that the disk hangs meanwhile.
+     */
     private void probeDiskIfDue(long nowNanos) {
-        if (activity == Activity.IDLE || (download != null && download.isAwaitingSource())) {
+        if ((activity == Activity.IDLE && !compaction.isRequiredAndAwaitingDisk())
+                || (download != null && download.isAwaitingSource())) {
             lastProbeNanos = nowNanos;
         } else if (nowNanos - lastProbeNanos >= context.getTimeouts().electionNanos()
                 && !state.getSyncQueue().isStalled()) {

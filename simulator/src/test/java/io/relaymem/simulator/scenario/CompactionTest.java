@@ -155,6 +155,22 @@ class CompactionTest extends Scenario {
         assertThat(findSecret(C)).isEmpty();
     }
 
+    /** The leader is idle, so it has no fsync outstanding, and it reads no snapshot before it has offered one. */
+    @Test
+    void leaderWhoseDiskHangsInTheCompactionBeforeAnOfferIsReplaced() {
+        fallBehindAfterCompaction(/* isLocal= */ true, /* restartsSource= */ false);
+        script.runFor(5 * SECOND);
+        List<Event> events = recordEvents(C);
+
+        getNode(A).setDiskStalled(true);
+        script.runAll().allowElections();
+        script.runFor(5 * SECOND);
+
+        assertThat(getNode(A).isLeader(Layer.RAFT)).isFalse();
+        assertThat(events).contains(Event.SNAPSHOT_INSTALLED);
+        assertThat(findSecret(C)).isEmpty();
+    }
+
     private void downloadAfterCompaction(boolean isLocal, boolean restartsSource) {
         fallBehindAfterCompaction(isLocal, restartsSource);
         installSnapshot(A, B, C, D, E);
