@@ -447,6 +447,7 @@ Bugs:
 
 ## Reviews and independent checks
 
+- [An independent check of the grown system](independent-check-of-the-grown-system.md)
 - [An independent check of exclusion, membership changes and slot owners](check-of-exclusion.md)
 - [An independent check of slot moves and membership changes](check-of-moves-and-membership.md)
 - [An independent check of search, vector types and quotas](check-of-search-and-quotas.md)
