@@ -396,6 +396,7 @@ Bugs:
 - [Client tests that no pause can fail](client-tests-in-simulated-time.md)
 - [Chaos for a fleet that changes](fleet-chaos.md)
 - [Checking recorded histories](history-checker.md)
+- [Other gray failures](other-gray-failures.md)
 - [Running the tests in parallel](parallel-tests.md)
 - [Power loss on all five nodes](power-loss.md)
 - [Injecting faults into real processes](real-process-tests.md)
