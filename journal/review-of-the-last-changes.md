@@ -14,6 +14,7 @@ It looked for lost data, wrong answers, a definite error for a write that may st
 | The same | The limit of 256 writes outlasts the overload. | A served write restores it within 100 ms, and it applies only while the node sheds. |
 | A slow leader may be silent for longer (924bf8e3) | After many timeouts, a client stays on a paused leader. | It does, but its connections close after 3 s, and about 20 fast replies restore the limit of 100 ms. |
 | The bulk load's window (6cf2e321) | A request that always fails is repeated for ever. | The stage ends 30 s after its last success. It is untimed, and every request must still succeed. |
+| An fsync probes the disk during a required compaction (96024f4e) | The probe leaves a hard state in a segment that the compaction deletes. | The hard state is written again before the WAL is released, and the same probe already ran during snapshots. |
 
 ## Tests
 
