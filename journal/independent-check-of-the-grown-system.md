@@ -4,14 +4,16 @@ The project's own checkers were written with the code, and can share its misunde
 what the requirements and the user docs promise, and wrote its own recorder, reference model and checker from those docs. They are not part of
 the repository, and use nothing of `chaos`.
 
-**It found no lost write and no wrong answer.** One run stopped serving, in a way that the docs describe.
+**It found no lost write and no stale recall.** Two hybrid searches differed from the documented formula, because rounding split a tie.
+One run stopped serving, in a way that the docs describe.
 
 | Round | Commits | Completed runs | Attempts | Acknowledged writes | Successful recalls | Faults |
 |---|---|---|---|---|---|---|
 | 1 | 11c360d9, 010ea2e2, 89bebedc, a6f13946 | 22 | 2,915,397 | 448,389 | 1,460,125 | 1,232 |
 | 2, with new seeds | 9dee246b | 17 | 2,468,094 | 389,394 | 1,277,970 | 927 |
+| 3, after a [later fix](hung-compaction-before-an-offer.md) | 96024f4e | 9 | 1,161,949 | 184,263 | 603,130 | 426 |
 
-All other counts are of round 2.
+All other counts are of round 2. Round 3 had new seeds too. It omitted the upgraded fleet, the fleet with the large namespace, the migration of five nodes and the maintenance scenario.
 
 ## The promises
 
@@ -90,6 +92,17 @@ Three threads overlap: one for faults of processes and disks, one for the networ
   answers from an isolated minority. So the faults do produce stale nodes, and the workload reaches them.
 
 ## Findings
+
+**Rounding can split a tie of keyword scores.** In one run of round 3, two hybrid searches had other scores than the model's, and one of them another first result.
+It needs no fault. Store `cloud lemon violin river salt train violin` with the vector `[1,0]` and `milk milk` with `[0,1]`, and search for `lemon milk cloud` with `[1,0]`:
+
+| Memory | Keyword score by the formula | Returned | Hybrid score by the formula | Returned |
+|---|---|---|---|---|
+| The first | 20/81 | 0.2469134 | 1 | 0.9892470 |
+| The second | 20/81 | 0.2469135 | 0.9946237 | 0.9946237 |
+
+Equal keyword scores should share a rank, but `RankFusion` compares the computed ones, which differ by 1e-7. That takes different texts whose scores coincide exactly.
+The checker first reported one of the two as a revived memory, because only a state with an expired memory explained the score. At 96024f4e, this is not fixed.
 
 **Two lost disks during an exclusion stop the cluster.** In a 23rd run of round 1, nodes 1 and 3 had just returned and were still excluded when the disks of
 nodes 2 and 5 were corrupted. Three current nodes then waited for an operator, and the status said why. That is the [price of exclusion](exclusion.md), and a known issue.
