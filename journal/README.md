@@ -459,6 +459,7 @@ Bugs:
 - [Review: a first use](first-use-review.md)
 - [Review of the promises](promises-review.md)
 - [A second check of three limits](remaining-limits-review.md)
+- [The reproductions, and the data and programs of three releases](reproductions-and-releases.md)
 - [Bugs found by reading the code](review-bugs.md)
 - [Review of the changed tests](review-of-changed-tests.md)
 - [Review of the tests that changed after 1da26b19](review-of-tests-after-1da26b19.md)
