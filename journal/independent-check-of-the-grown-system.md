@@ -102,7 +102,8 @@ It needs no fault. Store `cloud lemon violin river salt train violin` with the v
 | The second | 20/81 | 0.2469135 | 0.9946237 | 0.9946237 |
 
 Equal keyword scores should share a rank, but `RankFusion` compares the computed ones, which differ by 1e-7. That takes different texts whose scores coincide exactly.
-The checker first reported one of the two as a revived memory, because only a state with an expired memory explained the score. At 96024f4e, this is not fixed.
+The checker first reported one of the two as a revived memory, because only a state with an expired memory explained the score. Each term's share of a score is rounded down, so scores now count as equal if they differ by less than one unit for each term of the query.
+The check was not repeated after that fix, apart from this example.
 
 **Two lost disks during an exclusion stop the cluster.** In a 23rd run of round 1, nodes 1 and 3 had just returned and were still excluded when the disks of
 nodes 2 and 5 were corrupted. Three current nodes then waited for an operator, and the status said why. That is the [price of exclusion](exclusion.md), and a known issue.

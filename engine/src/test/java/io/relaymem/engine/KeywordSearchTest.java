@@ -129,6 +129,21 @@ final class KeywordSearchTest {
     }
 
     @Test
+    void keywordScoresThatDifferOnlyByRoundingShareARank() {
+        float[] vector = nextVector();
+        // Both keyword scores are 20/81.
+        driver.applyOperations(
+                "n",
+                createRemember("nearest", "cloud lemon violin river salt train violin", vector),
+                createRemember("other", "milk milk", nextVector()));
+
+        RecallResult result = driver.recall(createSearch("n", "lemon milk cloud", vector));
+
+        assertThat(result.getIds()).containsExactly("nearest", "other");
+        assertThat(result.scores).startsWith(1.0);
+    }
+
+    @Test
     void largeNamespaceIsIndexedByAWorkerAndThenSearchedInline() {
         storeNumberedMemories("n", 5_000, 12);
         RecallRequest search = createSearch("n", "17", new float[0]);

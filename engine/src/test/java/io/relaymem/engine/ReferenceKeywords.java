@@ -97,12 +97,14 @@ final class ReferenceKeywords {
             sums.put(byVector.get(rank - 1).memory(), 61.0 / (60 + rank));
         }
         double uniqueTermScore = Math.floor(computeInverseFrequency(1) / inverseFrequencySum * 1e7 / 2.2);
+        ScoredMemory firstOfTie = null;
         for (ScoredMemory scored : byKeywords) {
-            long rank = 1
-                    + byKeywords.stream()
-                            .takeWhile(other -> other.score() > scored.score())
-                            .count();
-            double weight = 2 * scored.score() / Math.max(byKeywords.getFirst().score(), uniqueTermScore);
+            if (firstOfTie == null || firstOfTie.score() - scored.score() >= inverseFrequencies.size()) {
+                firstOfTie = scored;
+            }
+            int rank = 1 + byKeywords.indexOf(firstOfTie);
+            double weight =
+                    2 * firstOfTie.score() / Math.max(byKeywords.getFirst().score(), uniqueTermScore);
             sums.merge(scored.memory(), weight * (61.0 / (60 + rank)), Double::sum);
         }
         return sums.entrySet().stream()

@@ -72,7 +72,8 @@ final class ReferenceFusion {
         Map<Row, Double> sums = sumReciprocals(
                 selectBest(byVector.stream(), depth),
                 selectBest(byKeywords.stream().filter(scored -> scored.score > 0), depth),
-                uniqueTermScore);
+                uniqueTermScore,
+                terms.size());
         return selectBest(
                         sums.entrySet().stream()
                                 .map(sum -> new Scored(sum.getKey(), 0, Math.rint(sum.getValue() / 3 * SCALE))),
@@ -83,14 +84,14 @@ final class ReferenceFusion {
     }
 
     private static Map<Row, Double> sumReciprocals(
-            List<Scored> byVector, List<Scored> byKeywords, double uniqueTermScore) {
+            List<Scored> byVector, List<Scored> byKeywords, double uniqueTermScore, int termCount) {
         Map<Row, Double> sums = new HashMap<>();
         for (int i = 0; i < byVector.size(); i++) {
             sums.put(byVector.get(i).row, 61.0 / (61 + i));
         }
         for (int i = 0, rank = 0; i < byKeywords.size(); i++) {
-            rank = byKeywords.get(i).score == byKeywords.get(rank).score ? rank : i;
-            double weight = 2 * byKeywords.get(i).score / Math.max(byKeywords.getFirst().score, uniqueTermScore);
+            rank = byKeywords.get(rank).score - byKeywords.get(i).score < termCount ? rank : i;
+            double weight = 2 * byKeywords.get(rank).score / Math.max(byKeywords.getFirst().score, uniqueTermScore);
             sums.merge(byKeywords.get(i).row, weight * (61.0 / (61 + rank)), Double::sum);
         }
         return sums;

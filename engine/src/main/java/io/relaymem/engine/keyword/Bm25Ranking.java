@@ -39,6 +39,7 @@ public final class Bm25Ranking {
     private long stamp;
     private long expiryTimeMs;
     private int uniqueTermScore;
+    private int termCount;
     private long testCount;
 
     /** The conditions of a result. {@code tagSignature} only saves calls of {@code filter}. */
@@ -49,6 +50,7 @@ public final class Bm25Ranking {
             KeywordView view, long[] terms, int memoryCount, long timeMs, Selection selection, Runnable deadlineCheck) {
         stamp = view.getStamp();
         expiryTimeMs = timeMs;
+        termCount = terms.length;
         List<Segment> segments = view.getSegments();
         double[] weights = computeWeights(countFrequencies(segments, terms, deadlineCheck), memoryCount);
         double lengthFactor = K1 * B / ((double) (view.getTotalLength() - sumExpiredLengths(segments)) / memoryCount);
@@ -76,6 +78,11 @@ public final class Bm25Ranking {
     /** Returns the score times {@link #SCORE_SCALE}. */
     public int getScore(int rank) {
         return scores.getInt(rank);
+    }
+
+    /** Returns whether two scores may differ only by rounding, which lowers each term's share by less than 1. */
+    public boolean areScoresEqual(int firstRank, int secondRank) {
+        return Math.abs(getScore(firstRank) - getScore(secondRank)) < termCount;
     }
 
     /** Returns what a term that no other memory has would add to the score of a memory of average length. */

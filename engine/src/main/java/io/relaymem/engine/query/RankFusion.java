@@ -29,7 +29,7 @@ final class RankFusion {
         }
         // Equal scores share a rank, so that the vectors decide between them.
         for (int index = 0, rank = 0; index < keywordRecords.size(); index++) {
-            rank = keywords.getScore(index) == keywords.getScore(rank) ? rank : index;
+            rank = keywords.areScoresEqual(rank, index) ? rank : index;
             double fullScore = Math.max(keywords.getScore(0), keywords.getUniqueTermScore());
             double weight = KEYWORD_WEIGHT * keywords.getScore(rank) / fullScore;
             sums.addTo(keywordRecords.getLong(index), weight * computeReciprocal(rank));
