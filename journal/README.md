@@ -427,6 +427,7 @@ Bugs:
 - [The baseline](baseline.md)
 - [What the correctness fixes cost](cost-of-correctness-fixes.md)
 - [The main job on loopback before 1da26b19](figures-before-1da26b19.md)
+- [The main job after the redesign: the last runs](main-job-after-growth.md)
 - [Figures of earlier commits: the main job, peers and single operations](figures-of-earlier-commits.md)
 - [Figures of the search types, the quotas and the clients](figures-of-interfaces.md)
 - [Figures of the engine, slot moves, the simulator and chaos](figures-of-internals.md)

@@ -88,3 +88,33 @@ The third row had 5.0 packets a request in all. With 80 clusters for each client
 ## 80 clusters again
 
 Three questions remain, and each needs 80 clusters for each client: does the repaired bulk load finish, how does the new client compare side by side with the old ones, and do the leaders stay without the trigger for frequent pauses?
+
+Commit 41d5ffd6 ran once, by the same method. This time the move to `shadow` and the balancing had ended before the loads began.
+
+**The bulk loads.** All 12 new generators finished [theirs](bulk-loads.md), but 14 of the 24 of 1da26b19 gave up, most with an exhausted retry budget; before, 4 had. Their window is fixed, and the nodes now shed writes, which is the likely cause.
+So the timed part had 171,000 requests/s instead of 280,000. No request failed in it, and none of 67 million answers was wrong.
+
+| Clients, side by side | Recall p50, p99 in ms: first 20 s | 60 to 120 s | The 2 s after a zone stops | Write p50, p99: 60 to 120 s | Packets a request at the client |
+|---|---|---|---|---|---|
+| Limit | 3.5 | 3.5 | | 7 | 2, and an acknowledgement |
+| 12 of this build | 10.2, 51 | 8.8, 46 | 15.7, 242 | 11.8, 51 | 2.4 |
+| 4 of 1da26b19 without probes | 12.7, 54 | 12.2, 56 | 16.3, 303 | 13.8, 58 | 2.9 |
+| 6 of 1da26b19 | 134, 942 | 111, 537 | 61, 553 | 116, 518 | 7.0 |
+
+The new client's p50 is 0.73 to 0.80 of the old one's without probes. The old clients are those that survived the load, on other machines; without the slowest of the four, the ratio is about 0.85.
+
+| Phase, s | Limit | Half | 90% | Last | Cause of the tail |
+|---|---|---|---|---|---|
+| From the start of `fleet migrate` to Raft | 16 | 26 | 36 | 37 | Its waves |
+| Longest write gap of a cluster when a zone stops | 0.13 | 0.19 | 0.32 | 1.70 | Not traced. Even without a fault, a third of the clusters had a gap above 80 ms in every 5 s. |
+| Until 134 rebooted nodes serve | About 1 | 14 | 20 | 41 | Not traced. One node had 70% of steal time. |
+
+| Mean share of CPU time, first 20 s | relaymem: user, kernel | Tunnel and recorder | Steal | Idle |
+|---|---|---|---|---|
+| Nodes | 14%, 8% | 40% | 12% | 27% |
+| Clients of this build | 13%, 6% | 23% | 15% | 44% |
+| Clients of 1da26b19 | 23%, 10% | 37% | 18% | 12% |
+
+- Leaders resigned for their health 89 times instead of 833, all for CPU starvation, bulk loads included.
+- At the end the zones had 10, 52 and 18 leaders.
+- **Two further runs were wasted**, at 280,000 and 1,000,000 requests/s with small loads. Their start times left too little time, so most generators refused to begin, and the machines were given back before that was noticed.
