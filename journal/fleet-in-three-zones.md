@@ -101,12 +101,12 @@ So the timed part had 171,000 requests/s instead of 280,000. No request failed i
 | 4 of 1da26b19 without probes | 12.7, 54 | 12.2, 56 | 16.3, 303 | 13.8, 58 | 2.9 |
 | 6 of 1da26b19 | 134, 942 | 111, 537 | 61, 553 | 116, 518 | 7.0 |
 
-The new client's p50 is 0.73 to 0.80 of the old one's without probes. The old clients are those that survived the load, on other machines; without the slowest of the four, the ratio is about 0.85.
+The new client's p50 is 0.73 to 0.80 of the old one's without probes. The old clients are those that survived the load, on other machines; without the last client of each kind to finish, the ratio is 0.84.
 
 | Phase, s | Limit | Half | 90% | Last | Cause of the tail |
 |---|---|---|---|---|---|
 | From the start of `fleet migrate` to Raft | 16 | 26 | 36 | 37 | Its waves |
-| Longest write gap of a cluster when a zone stops | 0.13 | 0.19 | 0.32 | 1.70 | Not traced. Even without a fault, a third of the clusters had a gap above 80 ms in every 5 s. |
+| Longest write gap of a cluster when a zone stops | 0.13 | 0.19 | 0.32 | 1.70 | Not traced. Even without a fault, about a third of the clusters had a gap above 80 ms in a typical 5 s. |
 | Until 134 rebooted nodes serve | About 1 | 14 | 20 | 41 | Not traced. One node had 70% of steal time. |
 
 | Mean share of CPU time, first 20 s | relaymem: user, kernel | Tunnel and recorder | Steal | Idle |

@@ -71,7 +71,8 @@ class LinkTest {
     private static Iterable<File> listSourceFiles() {
         return FileUtils.listFiles(
                 PROJECT_DIRECTORY.toFile(),
-                new SuffixFileFilter(SOURCE_SUFFIXES),
+                // The generated openapi.ts can be older than openapi.json.
+                new SuffixFileFilter(SOURCE_SUFFIXES).and(new NameFileFilter("openapi.ts").negate()),
                 new NameFileFilter(
                                 "target", "node_modules", "dist", ".git", ".mypy_cache", ".pytest_cache", "__pycache__")
                         .negate());
