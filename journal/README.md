@@ -404,6 +404,7 @@ Bugs:
 - [Gray failures in the random runs](simulated-gray-failures.md)
 - [Bugs that random runs found](simulator-bugs.md)
 - [A hung disk in the compaction before a snapshot offer](hung-compaction-before-an-offer.md)
+- [A resumed leader whose time stays behind](resumed-leader-stays-behind.md)
 - [The design of the simulator](simulator.md)
 
 Bugs:
