@@ -31,6 +31,12 @@ others are silent for 100 ms. Pausing the two other nodes for 200 ms reproduced 
 had it. The test now accepts such a sample only within a second of a request that took 100 ms, and still needs a sample in which only the leader
 is busy. `LowRateClientTest` checks the fallback and its end in simulated time.
 
+An independent review of that change (b2a35f82) found the old assertion wrong: `docs/internals/client.md` already stated the fallback and the
+100 ms, and the new tests are as strict apart from that fallback. A client changed to send every 50th recall to a drained node failed
+`ZoneCommandTest` (at its unchanged check of the drain's warning) and two tests of `LowRateClientTest`; one that ignored drains failed two tests of
+`LowRateClientTest`, and its run of `ZoneCommandTest` was stopped without a result. By reading, one defect could now escape: a client that uses a
+drained node for under a second after any request of 100 ms, even while another node answers, because the simulated test skips that second too.
+
 ## Manual
 
 A script listed the sentences of the old manual whose rare words stand together on no new page, and the identifiers that stand on none. Most
