@@ -40,3 +40,16 @@ The next series began by loading 24 cores for 6 s, and would have stopped at 2% 
 | 9a497124 | `steady` at saturation, on a host with steal time | 894,000/s; Redis 36,500 |
 | 9a497124 | `many-clients` at saturation, likewise | 279,000/s; Redis's run failed or timed out |
 | 96024f4e | `point` at saturation, 16,384 in flight | 2,425,000/s; Redis with `--replica-recalls`, probably not its best configuration here, 357,000 |
+
+## The last checks
+
+They ran on 30 of the 32 vCPUs, partly beside other tests. 96024f4e differs from 616dbf06 in the tie of keyword scores.
+
+| Product | `./relaymem` | Result |
+|---|---|---|
+| 96024f4e | `chaos fleet --seed 20270110 --background-rate 33000` | All 16 checks passed: 41 killed commands, 478,015 recorded requests and 5.6 million background answers |
+| 96024f4e | `chaos --seed 20270111 --duration 100 --background-rate 750000` | All 28 passed: 2.0 million recorded requests and 268 million background answers, 738,681 in the median second |
+| 616dbf06 | `chaos --seed 1621716719 --round-trip-ms 2`; `chaos --seed 20270112` | All 27 passed in each. On three shared cores, the first seed had once broken the 2 s bound. |
+| 96024f4e | `simulate --seed 1 --seeds 200000` | No safety violation. [One seed](resumed-leader-stays-behind.md) failed its liveness phase. |
+
+`./relaymem test` of 9a497124 on two busy cores was stopped unfinished after 116 minutes. One class had failed, [`ZoneCommandTest`](review-of-the-last-changes.md).
