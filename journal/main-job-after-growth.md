@@ -53,3 +53,6 @@ They ran on 30 of the 32 vCPUs, partly beside other tests. 96024f4e differs from
 | 96024f4e | `simulate --seed 1 --seeds 200000` | No safety violation. [One seed](resumed-leader-stays-behind.md) failed its liveness phase. |
 
 `./relaymem test` of 9a497124 on two busy cores was stopped unfinished after 116 minutes. One class had failed, [`ZoneCommandTest`](review-of-the-last-changes.md).
+
+The whole suite then found two faults. `FleetChaosTest` killed `fleet add-cluster` between the deletion of the formatting marker and the creation of `options.json`, after which every repeat was refused; the marker now becomes that file by one rename.
+And a test's debugger still looked for a field in the class that it had left.

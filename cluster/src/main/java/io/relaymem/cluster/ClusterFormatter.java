@@ -96,9 +96,8 @@ public final class ClusterFormatter {
             throw ClusterException.fromIoFailure("create a cluster in " + directory.root(), e);
         }
         directory.writeNodes(nodes);
-        ClusterDirectory.deletePath(directory.getFormattingMarker());
-        // Last, because this file marks the cluster as created.
-        directory.writeOptions(options);
+        // Last, because the options file marks the cluster as created.
+        directory.completeFormatting(options);
     }
 
     /** A backup lacks the revocations that were made after it, and the fleet's tokens file may be outdated. */
@@ -132,7 +131,7 @@ public final class ClusterFormatter {
     private void deleteInterruptedCreation() {
         Path marker = directory.getFormattingMarker();
         if (PathChecks.isPresent(marker)) {
-            List<Integer> nodeIds = IntStream.rangeClosed(1, JsonFiles.readFile(marker, Integer.class))
+            List<Integer> nodeIds = IntStream.rangeClosed(1, directory.readFormattingNodeCount())
                     .boxed()
                     .toList();
             directory.listClusterPaths(nodeIds).forEach(ClusterDirectory::deletePath);

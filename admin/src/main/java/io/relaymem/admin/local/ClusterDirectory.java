@@ -1,5 +1,6 @@
 package io.relaymem.admin.local;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.relaymem.admin.AdminClient;
 import io.relaymem.admin.AdminException;
 import io.relaymem.admin.ClusterException;
@@ -12,10 +13,12 @@ import io.relaymem.config.FleetNode;
 import io.relaymem.config.NodeConfig;
 import io.relaymem.config.NodeConfigFile;
 import io.relaymem.config.PathChecks;
+import io.relaymem.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -73,7 +76,7 @@ public record ClusterDirectory(Path root) {
         return root.resolve("initializing");
     }
 
-    /** This file holds the number of nodes while their disks are formatted, before any of them can have run. */
+    /** This file holds the number of nodes, and finally the options, while the disks are formatted and no node can have run. */
     public Path getFormattingMarker() {
         return root.resolve("formatting.json");
     }
@@ -218,8 +221,20 @@ public record ClusterDirectory(Path root) {
         return stored.options();
     }
 
-    public void writeOptions(ClusterOptions options) {
-        JsonFiles.replaceFile(getOptionsFile(), new StoredOptions(OPTIONS_FORMAT_VERSION, options));
+    /** Renames the formatting marker to the options file, so that exactly one of them exists after an interruption. */
+    public void completeFormatting(ClusterOptions options) {
+        JsonFiles.replaceFile(getFormattingMarker(), new StoredOptions(OPTIONS_FORMAT_VERSION, options));
+        try {
+            Files.move(getFormattingMarker(), getOptionsFile(), StandardCopyOption.ATOMIC_MOVE);
+            PrivateFiles.syncDirectory(root);
+        } catch (IOException e) {
+            throw ClusterException.fromIoFailure("write " + getOptionsFile(), e);
+        }
+    }
+
+    public int readFormattingNodeCount() {
+        JsonNode marker = JsonFiles.readFile(getFormattingMarker(), JsonNode.class);
+        return (marker.isInt() ? marker : marker.at("/options/node_count")).asInt();
     }
 
     /** Returns the nodes with their present data directories, in case the cluster was moved. */

@@ -6,7 +6,7 @@ import com.sun.jdi.ObjectReference;
 import com.sun.jdi.ReferenceType;
 import com.sun.jdi.VirtualMachine;
 import io.relaymem.cluster.LocalCluster;
-import io.relaymem.engine.store.RequestIdTable;
+import io.relaymem.engine.compat.Version2RequestIds;
 
 /** Changes the state of a running node through a debugger. The node needs {@link FsyncBreakpoint#JVM_OPTIONS}. */
 public final class StateCorruption {
@@ -17,7 +17,7 @@ public final class StateCorruption {
         VirtualMachine machine = FsyncBreakpoint.attachDebugger(cluster.getConsoleFile(nodeId));
         try {
             ReferenceType type =
-                    machine.classesByName(RequestIdTable.class.getName()).getFirst();
+                    machine.classesByName(Version2RequestIds.class.getName()).getFirst();
             for (ObjectReference table : type.instances(0)) {
                 table.setValue(type.fieldByName("displacedResultCount"), machine.mirrorOf(1_234_567L));
             }
